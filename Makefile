@@ -13,18 +13,28 @@ OLDEST := 7f21f53
 EARLIER := .venv/previous/$(PREVIOUS) .venv/0.4/$(RELEASE_0_4) .venv/oldest/$(OLDEST)
 UV_VERSION := 0.14.0
 DENY_VERSION := 0.22.3
-SOURCES := $(shell find crates lab -name '*.rs' -o -name '*.proto' -o -name '*.html' -o -name '*.css' -o -name '*.js' -o -name Cargo.toml) workloads/demo.toml
+SOURCES := $(shell find crates lab -name '*.rs' -o -name '*.proto' -o -name '*.html' -o -name '*.css' -o -name '*.js' -o -name '*.yaml' -o -name Cargo.toml) workloads/demo.toml
 
 # Trust the certificates that cargo does, or installs fail behind a company's proxy.
 export UV_TLS_CA_STORE ?= system
+
+# `make TORCH=cpu` takes PyTorch from its makers' index, without 4 GB of CUDA that nothing here uses.
+# It is off, as a machine that reaches only PyPI's mirror could then install nothing (journal 4352).
+ifeq ($(TORCH),cpu)
+INSTALL = grep -vE '^(cuda-|nvidia-|triton==)' $< | $(BIN)/uv pip install --torch-backend cpu --requirements -
+else
+INSTALL = $(BIN)/uv pip install --requirements $<
+endif
 
 # Tests start whole fleets, so each test process gets two cores.
 TEST_JOBS ?= $(shell echo $$(( ($(CORES) + 1) / 2 )))
 
 # Tests fail if what they need cannot be installed. To skip them instead, name it here: `backends`
-# (Triton, MLServer, perf_analyzer), `debian` (Prometheus and Chromium), `docker` or `previous` (earlier releases).
+# (Triton, MLServer, perf_analyzer), `debian` (Prometheus and Chromium), `docker`, `seaweedfs` or `previous` (earlier releases).
 # Those are built from git's history, which an archive or a shallow clone does not have.
 override WITHOUT += $(shell git cat-file -e $(OLDEST) 2>/dev/null || echo previous)
+# Debian has no SeaweedFS, so it comes from conda-forge.
+override WITHOUT += $(shell command -v weed >/dev/null || command -v micromamba >/dev/null || echo seaweedfs)
 export WITHOUT
 
 # PyPI's etcd 3.5.1 can lose a write when it is killed, so the tests that kill it use Debian's if they can.
@@ -90,6 +100,7 @@ test-simulated:
 
 test-tools: .venv/test.installed
 	PYTHONPATH=harness $(BIN)/python -m debian
+	$(if $(filter seaweedfs,$(WITHOUT)),,PYTHONPATH=harness $(BIN)/python -c 'import buckets; buckets.weed()')
 
 test-rust: test-setup
 	etcd=$$($(SOUND_ETCD)); [ -z "$$etcd" ] || export TAILCUT_ETCD="$$etcd"; $(RUST_TESTS)
@@ -170,7 +181,7 @@ $(BIN)/cargo-deny:
 	cargo install --quiet --locked --no-track --root .venv cargo-deny@$(DENY_VERSION)
 
 .venv/%.installed: requirements/%.txt | $(BIN)/uv
-	$(BIN)/uv pip install --python $(BIN)/python --no-deps --requirements $<
+	$(INSTALL) --python $(BIN)/python --no-deps
 	@touch $@
 
 # The build waits for the small set, so that goes first.

@@ -51,21 +51,21 @@ class Faults:
         """Only the brief stalls of servers, for scenes that must know what each node can see."""
         over = threading.Event()
         with ThreadPoolExecutor(1) as thread:
-            stalling = thread.submit(self.run_until, over.is_set, only_stalls=True)
+            stalling = thread.submit(self.run_until, over.is_set, only_stalls=lambda: True)
             try:
                 yield
             finally:
                 over.set()
         stalling.result()
 
-    def run_until(self, enough, only_stalls=False):
+    def run_until(self, enough, only_stalls):
         """Deals faults from a shuffled deck. They overlap, but never on one node."""
         deck, dealt = [], []
         with ThreadPoolExecutor(64) as pool:
             while not enough():
                 deck = deck or self._shuffled_deck()
                 # A fault whose nodes are busy waits for its turn, so that every kind has one.
-                for target, harm in [] if only_stalls else deck[:5]:
+                for target, harm in [] if only_stalls() else deck[:5]:
                     if nodes := self._take(target):
                         deck.remove((target, harm))
                         names = [node.name for node in nodes]

@@ -3,16 +3,23 @@
 import hashlib
 import itertools
 import json
+import math
 import random
 import shutil
 import subprocess
+import threading
 import time
 from pathlib import Path
 
 from .fleet import Fleet
 from .models import DEFAULT_MIN_CONFIDENCE, DEMO
-from .processes import CONTEXT, wait_for
+from .processes import CONTEXT, Unmet, wait_for
 from .record import Absence, Sighting
+
+STORIES = ["promote", "undo", "abandon", "walk_away", "mend", "misdeploy"]
+STORIES += ["retire", "mirror", "move", "walk_away_from_a_trial"]
+# A rollout that takes longer than this from its canary's verdict to its end is stuck.
+AFTER_A_VERDICT_S = 30
 
 
 class Operator:
@@ -20,19 +27,22 @@ class Operator:
         self.fleet, self.history, self.random = fleet, fleet.history, random.Random(seed)
         self.bundles, self.bundle_store = fleet.folder / "bundles", fleet.folder / "bundle-store"
         self.newest = 0
+        # While this is set, no new fault is dealt but brief stalls.
+        self.needs_calm = threading.Event()
         # The versions that clients pin: the serving one, and the one that was ordered last.
         self.pins = CONTEXT.RawArray("i", [1, 1])
         for _ in range(2):
             self._write_version()
 
     def run_until(self, enough):
-        stories = [self.promote, self.undo, self.abandon, self.walk_away, self.mend, self.misdeploy]
-        stories += [self.retire, self.mirror, self.move]
-        for story in itertools.cycle(stories):
+        for story in itertools.cycle(STORIES):
             if enough():
                 return
-            story()
-            self.history.counts[f"operator: {story.__name__}"] += 1
+            getattr(self, story)()
+            self.history.counts[f"operator: {story}"] += 1
+
+    def has_played_every_story(self) -> bool:
+        return all(self.history.counts[f"operator: {story}"] for story in STORIES)
 
     def promote(self):
         """Starts by hand, widens the canary, and promotes."""
@@ -60,14 +70,18 @@ class Operator:
             self.breach("rolls back", f"{serving} serves after a rollback to {old}")
 
     def walk_away(self):
-        """Kills a deployment midway, and leaves its rollout to the frontends."""
+        """Kills a deployment midway, and leaves its rollout, which no fault may pause."""
         version = self._write_next()
         command = self.fleet.begin("deploy", self.bundles / version)
         time.sleep(self.random.uniform(0, 0.05))
         command.kill()
         command.communicate()
         self.deploy(version)
-        self.order(version, "start", "--hold-s", 1, "--detach")
+        self.order(version, "start", "--hold-s", 1, "--detach", "--keep-if-worse")
+        self.settle()
+
+    def walk_away_from_a_trial(self):
+        self.order(self.deploy_next(), "start", "--hold-s", 1, "--detach")
         self.settle()
 
     def mend(self):
@@ -222,18 +236,36 @@ class Operator:
         return model
 
     def settle(self) -> str:
-        """Waits until no rollout is under way, and returns the serving version."""
+        """Waits until no rollout is under way, and returns the serving version.
+
+        docs/rollouts.md lets trouble pause a judged canary again and again, and one pause may wait
+        300 s for backends. So such a rollout, and no other, may instead end once the faults have.
+        """
+        judged_at = -math.inf
 
         def settled():
+            nonlocal judged_at
             time.sleep(0.2)
             model = self.model()
             rollout = model["rollout"]
+            if rollout and rollout["phase"] == "canary" and _has_paused(rollout):
+                judged_at = time.monotonic()
             # The order that was to end this canary did not get through.
             if rollout and rollout["phase"] == "canary" and rollout["plan"]["hold_s"] is None:
                 self.order(model["current"], "rollback")
             return not rollout and model["current"]
 
-        return wait_for(settled, "the rollout to end")
+        try:
+            return wait_for(settled, "the rollout to end")
+        except Unmet:
+            if time.monotonic() > judged_at + AFTER_A_VERDICT_S:
+                raise
+        self.history.counts["paused rollouts that outlasted the faults"] += 1
+        self.needs_calm.set()
+        try:
+            return wait_for(settled, "a paused rollout to end without faults")
+        finally:
+            self.needs_calm.clear()
 
     def check_nothing_was_lost(self, serving: str):
         model = self.model()
@@ -270,6 +302,12 @@ class Operator:
         while int(version := self._write_version()) % 2 == serving % 2:
             pass
         return version
+
+
+def _has_paused(rollout: dict) -> bool:
+    pauses = rollout.get("pauses", {})
+    is_paused = pauses.get("stage") in ("draining", "paused")
+    return not rollout["plan"]["keep_if_worse"] and (is_paused or pauses.get("round", 0) > 0)
 
 
 def bare_model(weights: int) -> list:

@@ -36,9 +36,12 @@ def play(plan: Plan, tailcut: Path, folder: Path, seed: int, own: tuple[Path, Pa
         sent = [CONTEXT.RawValue("q") for _ in range(plan.clients)]
         clients = _start_clients(plan, fleet, venue, sent)
 
-        def enough():
+        def enough(can_play_on=True):
             queries = sum(each.value for each in sent)
             done = queries >= plan.queries and len(history.faults) >= plan.faults
+            # Faults keep pausing a canary, so one rollout can outlast many of them.
+            if plan.thorough and can_play_on:
+                done &= operator.has_played_every_story()
             return done or not all(client.is_alive() for client in clients)
 
         try:
@@ -48,7 +51,7 @@ def play(plan: Plan, tailcut: Path, folder: Path, seed: int, own: tuple[Path, Pa
             scenes.add_the_other_models()
             with ThreadPoolExecutor(1) as thread:
                 releases = thread.submit(operator.run_until, enough)
-                faults.run_until(enough)
+                faults.run_until(lambda: enough(not releases.done()), operator.needs_calm.is_set)
                 releases.result()
             scenes.finale(plan.thorough)
         except Unmet as error:

@@ -2,7 +2,8 @@
 """Finds the most photos a second, for each core, at which each system misses 1% to 0.01% of them.
 
 The systems take turns on all the cores that this process may use, so choose those with `taskset`.
-benchmarks/peers.md has the method.
+benchmarks/peers.md has the method. The counts at each rate are added to runs/capacity.steps.jsonl,
+beside `--out`, and capacity_chart.py draws those.
 """
 
 import argparse
@@ -14,6 +15,7 @@ import shlex
 import subprocess
 import sys
 import time
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
@@ -29,6 +31,7 @@ Run = dict[str, Any]
 @dataclass
 class System:
     name: str
+    lanes: int
     servers: int
     flags: list[str] = field(default_factory=list)
     search: Search = field(default_factory=lambda: Search(0))
@@ -37,7 +40,7 @@ class System:
 
 def peer_flags(args: argparse.Namespace, system: str, query_ms: float, cores: int) -> list[str]:
     """`query_ms` is the time of a query that does not queue, or 0 if that is not yet known."""
-    name, *own = system.split(":")
+    name, *own = [it for it in system.split(":") if not it.startswith("lanes=")]
     kind = name.removesuffix("-hedged")
     # A check after a failed one has to connect first, so it takes two round trips.
     settings = ["check_ms=10", f"silence_ms={10 + 2 * args.round_trip_ms:g}"]
@@ -48,41 +51,47 @@ def peer_flags(args: argparse.Namespace, system: str, query_ms: float, cores: in
         settings += [f"hedge_ms={hedge_ms:.0f}", "budget=10"]
     command = [f"{ROOT}/.venv/peers/bin/python", f"{ROOT}/benchmarks/peers/main.py"]
     command += [":".join([kind, *settings, *own]), *[args.tuned] * is_tuned(args, system)]
-    # No peer remembers an input, and repeats spare the checker an inference for each query.
     # One Envoy sees all the load, which is its best case.
     external = f"--external={shlex.join(map(str, command))}"
-    return ["--repeat-images", "--set=fleet.frontends=1", external]
+    return ["--set=fleet.frontends=1", external]
 
 
 def is_tuned(args: argparse.Namespace, system: str) -> bool:
     return bool(args.tuned) and system.startswith("envoy")
 
 
-def bench(args: argparse.Namespace, system: System, rate: float, **keys: object) -> Run:
+def bench(args: argparse.Namespace, system: System, rates: list[float], **keys: object) -> Run:
+    """Each rate has `--seconds`, unless the `keys` give a duration."""
+    ends = (0, args.seconds - 0.001)
     workload = {
-        "duration_s": args.seconds,
+        "duration_s": args.seconds * len(rates),
         "warmup_s": 2,
         "deadline_ms": args.deadline_ms,
-        "traffic.qps": [[0, rate]],
+        "traffic.qps": [
+            [at * args.seconds + end, it] for at, it in enumerate(rates) for end in ends
+        ],
         "fleet.servers": system.servers,
         "fleet.racks": min(system.servers, 5),
-        "service.lanes": args.lanes,
+        "service.lanes": system.lanes,
     } | ({"network.round_trip_ms": args.round_trip_ms} if args.round_trip_ms else {})
     command = [f"{ROOT}/.venv/bin/tailcut", "bench", str(args.workload), "--json", "--photos"]
-    command += [f"--bundle={args.bundle}", f"--data={args.photos}"]
+    # No system keeps its answers, and repeats spare the checker an inference for each query.
+    command += [f"--bundle={args.bundle}", f"--data={args.photos}", "--repeat-images"]
     command += [f"--seed={1000 * args.seed + len(system.runs)}"]
     command += [f"--set={key}={value}" for key, value in (workload | keys).items()]
+    began = time.monotonic()
     done = subprocess.run(command + system.flags, capture_output=True, text=True)
     if done.returncode:
         print(f"{system.name} failed:\n{done.stderr}", file=sys.stderr)
     if not done.stdout:
         sys.exit(1)
     run: Run = json.loads(done.stdout)
-    run |= {"system": system.name, "rate": rate, "failed": bool(done.returncode)}
+    run |= {"system": system.name, "rates": rates, "failed": bool(done.returncode)}
     run |= {"processor": processor(), "stolen": run["hosts"][0]["stolen"]}
     print(
-        f"{system.name}, {system.servers} servers, {rate:.0f} a second:",
-        f"missed {run['missed']:.3%}, rebuilt {run['rebuilt']:.2%}, stolen {run['stolen']:.1%}",
+        f"{system.name}, {system.servers} servers, {[round(it) for it in rates]} a second:",
+        f"missed {run['missed']:.3%}, rebuilt {run['rebuilt']:.2%}, stolen {run['stolen']:.1%},",
+        f"in {time.monotonic() - began:.0f} s",
         file=sys.stderr,
     )
     with args.out.open("a") as rows:
@@ -91,47 +100,79 @@ def bench(args: argparse.Namespace, system: System, rate: float, **keys: object)
     return run
 
 
-def bare_ms(args: argparse.Namespace) -> tuple[float, float]:
-    """The CPU of tailcut's kernels and of its decoder for a photo, with nothing else to do."""
-    photos = random.Random(args.seed).choices(jpegs(args.photos), k=110)
-    with serve(args.bundle) as served:
-        served.cpu_ms(photos[:10])
-        spent = served.cpu_ms(photos[10:])
-    return spent["kernels"], spent["decoder"]
+def bare_ms(args: argparse.Namespace, cores: int) -> tuple[float, float]:
+    """A lane's CPU for a photo, with its decoding: alone, and while every core does the same."""
+    photos = random.Random(args.seed).choices(jpegs(args.photos), k=40)
+    with serve(args.bundle, cores) as served:
+        served.cpu_ms(photos[:4], cores)
+        return served.cpu_ms(photos)["lanes"], served.cpu_ms(photos, cores)["lanes"]
 
 
 def sized(args: argparse.Namespace, name: str, cores: int, bare_rate: float) -> System:
     """From a light run for a query's time, and a half busy one for where its CPU goes."""
-    system = System(name, max(1, cores * 3 // 4 // args.lanes))
-    if name != "tailcut":
+    settings = dict(it.split("=") for it in name.split(":")[1:])
+    lanes = int(settings.get("lanes", args.lanes))
+    system = System(name, lanes, max(1, cores * 3 // 4 // lanes))
+    if is_peer(name):
         system.flags = peer_flags(args, name, 0, cores)
-    calm = {"deadline_ms": 5000, "duration_s": 3, "faults": []}
-    light = bench(args, system, bare_rate / 8, **calm)
-    run = bench(args, system, cores * 1e6 / cpu_us(light) / 2, **calm)
+    calm = {"deadline_ms": 5000, "duration_s": 2, "warmup_s": 1, "faults": []}
+    light = bench(args, system, [bare_rate / 8], **calm)
+    run = bench(args, system, [cores * 1e6 / cpu_us(light) / 2], **calm)
     # The load generator needs a core too.
-    lanes = math.ceil((cores - 1) * run["server_cpu_us"] / cpu_us(run))
-    system.servers = max(1, round(lanes / args.lanes))
+    share = math.ceil((cores - 1) * run["server_cpu_us"] / cpu_us(run))
+    system.servers = max(1, round(share / lanes))
     system.search = Search(cores * 1e6 / cpu_us(run))
-    if name != "tailcut":
+    if is_peer(name):
         system.flags = peer_flags(args, name, light["p50_ms"], cores)
     return system
+
+
+def is_peer(name: str) -> bool:
+    return not name.startswith("tailcut")
 
 
 def cpu_us(run: Run) -> float:
     return float(run["server_cpu_us"] + run["frontend_cpu_us"])
 
 
+def stairs(run: Run) -> list[tuple[float, list[Run]]]:
+    """Each of its rates, with the counts of the seconds that had it."""
+    each = len(run["seconds"]) // len(run["rates"])
+    return [(it, run["seconds"][at * each :][:each]) for at, it in enumerate(run["rates"])]
+
+
+def steps(args: argparse.Namespace, system: System, cores: int) -> Iterator[Run]:
+    """The counts at each rate that it was given."""
+    for rate, step in sorted(system.search.steps.items()):
+        runs = [run for run in system.runs if rate in run["rates"]]
+        seconds = [it for run in runs for at, own in stairs(run) if at == rate for it in own]
+        yield {
+            "model": json.loads((args.bundle / "manifest.json").read_text())["model"],
+            "system": system.name,
+            "processor": processor(),
+            "cores": cores,
+            "deadline_ms": args.deadline_ms,
+            "seed": args.seed,
+            "rate": rate,
+            "offered": step.offered,
+            "missed": step.missed,
+            "rebuilt": sum(it["reconstructed"] for it in seconds),
+            "cpu_ms": sum(map(cpu_us, runs)) / len(runs) / 1e3,
+            "stolen": max(run["stolen"] for run in runs),
+        }
+
+
 def take_turns(args: argparse.Namespace, systems: list[System], end: float) -> None:
     """Until every search is done, or another round would end too late."""
     round_s = 0.0
     while (started := time.monotonic()) + round_s < end:
-        rates = [(system, rate) for system in systems if (rate := system.search.next_rate())]
-        if not rates:
+        turns = [(it, rates) for it in systems if (rates := it.search.next_rates())]
+        if not turns:
             return
-        for system, rate in rates:
-            seconds = bench(args, system, rate)["seconds"]
-            counts = [(it["offered"], it["exact"] + it["reconstructed"]) for it in seconds]
-            system.search.add(rate, [(offered, offered - good) for offered, good in counts])
+        for system, rates in turns:
+            for rate, seconds in stairs(bench(args, system, rates)):
+                counts = [(it["offered"], it["exact"] + it["reconstructed"]) for it in seconds]
+                system.search.add(rate, [(offered, offered - good) for offered, good in counts])
         round_s = time.monotonic() - started
 
 
@@ -140,19 +181,25 @@ def report(
 ) -> None:
     print(f"Photos a second for each of {cores} cores of {processor()},")
     print(f"within {args.deadline_ms:g} ms, with a round trip of {args.round_trip_ms:g} ms\n")
-    print("| Missed at most | Servers |", " | ".join(f"{100 * it:g}%" for it in TARGETS), "|")
+    print(
+        "| Missed at most | Servers and lanes |",
+        " | ".join(f"{100 * it:g}%" for it in TARGETS),
+        "|",
+    )
     print("|---|--:|" + "--:|" * len(TARGETS))
     for system in systems:
         cells = " | ".join(system.search.result(target, cores) for target in TARGETS)
-        is_stock = system.name != "tailcut" and not is_tuned(args, system.name)
-        print(f"| {system.name}{' (not tuned)' * is_stock} | {system.servers} | {cells} |")
+        is_stock = is_peer(system.name) and not is_tuned(args, system.name)
+        name = system.name + " (not tuned)" * is_stock
+        print(f"| {name} | {system.servers} of {system.lanes} | {cells} |")
 
-    print(f"\ntailcut's kernels take {bare[0]:.2f} ms and its decoder {bare[1]:.2f},", end=" ")
-    print(f"so a core could do {1e3 / sum(bare):.1f} a second.")
-    ours = next((it.search.bounds(0.001)[0] for it in systems if it.name == "tailcut"), 0)
+    print(f"\ntailcut's kernels and decoder take {bare[0]:.2f} ms on an idle machine,", end=" ")
+    print(f"and {bare[1]:.2f} with every core busy.")
+    ours = max((it.search.bounds(0.001)[0] for it in systems if not is_peer(it.name)), default=0)
     if ours:
-        print(f"At 0.1% it reaches {ours / cores * sum(bare) / 1e3:.0%} of that.")
-    if ours and (peers := [it.search.bounds(0.005)[1] for it in systems if it.name != "tailcut"]):
+        idle, busy = (ours / cores * ms / 1e3 for ms in bare)
+        print(f"At 0.1% it reaches {idle:.0%} and {busy:.0%} of the rates that those allow.")
+    if ours and (peers := [it.search.bounds(0.005)[1] for it in systems if is_peer(it.name)]):
         print(f"That is at least {ours / max(peers):.2f} times the best peer's rate at 0.5%.")
     if args.tuned:
         best = json.loads((args.tuned / "tuned.json").read_text())["best"]
@@ -161,16 +208,15 @@ def report(
     print("\n| | Rate for a core | Queries | Missed % | Its bounds | Rebuilt % |", end=" ")
     print("CPU ms for a query | Most stolen % |\n|---|" + "--:|" * 7)
     for system in systems:
-        for rate, step in sorted(system.search.steps.items()):
-            runs = [run for run in system.runs if run["rate"] == rate]
+        for it in steps(args, system, cores):
             figures = [
-                f"{rate / cores:.1f}",
-                f"{step.offered:,}",
-                f"{100 * step.missed / max(step.offered, 1):.3f}",
-                " to ".join(f"{100 * bound:.3f}" for bound in step.interval()),
-                f"{100 * sum(run['rebuilt'] for run in runs) / len(runs):.2f}",
-                f"{sum(map(cpu_us, runs)) / len(runs) / 1e3:.2f}",
-                f"{100 * max(run['stolen'] for run in runs):.1f}",
+                f"{it['rate'] / cores:.1f}",
+                f"{it['offered']:,}",
+                f"{100 * it['missed'] / max(it['offered'], 1):.3f}",
+                " to ".join(f"{100 * x:.3f}" for x in system.search.steps[it["rate"]].interval()),
+                f"{100 * it['rebuilt'] / max(it['offered'], 1):.2f}",
+                f"{it['cpu_ms']:.2f}",
+                f"{100 * it['stolen']:.1f}",
             ]
             print(f"| {system.name} | {' | '.join(figures)} |")
 
@@ -184,13 +230,13 @@ def main() -> None:
         "--systems",
         type=lambda text: text.split(","),
         default=SYSTEMS[:3],
-        help=f"some of {','.join(SYSTEMS)}; a peer may add settings, as envoy:check_ms=5",
+        help=f"some of {','.join(SYSTEMS)}; with settings, as tailcut:lanes=4,envoy:check_ms=5",
     )
     parser.add_argument("--workload", type=Path, default=ROOT / "workloads/uploads.toml")
     parser.add_argument("--deadline-ms", type=float, default=60)
     parser.add_argument("--round-trip-ms", type=float, default=0, help="between the nodes")
     parser.add_argument("--lanes", type=int, default=1, help="of each server")
-    parser.add_argument("--seconds", type=int, default=12, help="of each run")
+    parser.add_argument("--seconds", type=int, default=8, help="of each rate in a run")
     parser.add_argument("--minutes", type=float, default=15, help="for the whole search")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument(
@@ -208,10 +254,12 @@ def main() -> None:
     args.out.parent.mkdir(parents=True, exist_ok=True)
 
     end = time.monotonic() + 60 * args.minutes
-    bare = bare_ms(args)
-    systems = [sized(args, name, cores, cores * 1e3 / sum(bare)) for name in args.systems]
+    bare = bare_ms(args, cores)
+    systems = [sized(args, name, cores, cores * 1e3 / bare[0]) for name in args.systems]
     take_turns(args, systems, end)
     report(args, systems, cores, bare)
+    with args.out.with_suffix(".steps.jsonl").open("a") as rows:
+        rows.writelines(f"{json.dumps(row)}\n" for it in systems for row in steps(args, it, cores))
     if failed := [it.name for it in systems if any(run["failed"] for run in it.runs)]:
         sys.exit(f"error: runs of {', '.join(failed)} failed their checks; the messages are above")
 

@@ -134,7 +134,7 @@ def main():
     parser.add_argument("--workload", help="a name in workloads/, if the files have several")
     parser.add_argument("--policies", type=matrix.listed(), help="default: all that ran")
     parser.add_argument("--by", choices=["servers", "busy"], default="servers", help="the x axis")
-    parser.add_argument("--out", type=Path, default=matrix.ROOT / "docs/img/missed.svg")
+    parser.add_argument("--out", type=Path, default=matrix.ROOT / "runs/missed.svg")
     args = parser.parse_args()
     results = [
         run

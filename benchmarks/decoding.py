@@ -2,7 +2,6 @@
 
 The model is trivial. Both releases serve it with `--resize crop`, and this one also with timm's
 ResNet-18's recipe, which is bicubic and keeps more of the photo.
-docs/photos.md has the results.
 
     PYTHONPATH=harness .venv/bin/python benchmarks/decoding.py PHOTOS .venv/bin/tailcut-previous
 """

@@ -4,6 +4,9 @@
 
 Each fleet's full rate is measured first, and every load is a share of it. The fleet in three zones
 needs 28 quiet cores, and the one of five servers 12. Quotas need root. Exits 1 if a goal is missed.
+
+Where cores share caches or hyperthreads, jobs run slower under test than they did for the full
+rate. So each run's line says how busy the servers' cores really were.
 """
 
 import argparse
@@ -109,9 +112,12 @@ def bench(workload: str, keys: dict[str, object], *flags: str) -> Run:
     if done.returncode:
         sys.exit(f"{workload}: bench exited {done.returncode}\n{done.stderr[-1000:]}")
     run: Run = json.loads(done.stdout)
+    fleet = read(workload)["fleet"]
+    core_seconds = fleet["servers"] * fleet["server_cores"] * len(run["seconds"])
+    busy = run["server_cpu_us"] * run["offered"] / 1e6 / core_seconds
     print(
         f"  {workload} {keys}: missed {run['missed']:.3%} {run['missed_by']},",
-        f"rebuilt {run['rebuilt']:.2%}, median {run['p50_ms']} ms,",
+        f"rebuilt {run['rebuilt']:.2%}, median {run['p50_ms']} ms, servers {busy:.0%} busy,",
         f"stolen {run['hosts'][0]['stolen']:.1%}, generator lag {run['generator_lag_p999_ms']} ms",
         file=sys.stderr,
     )

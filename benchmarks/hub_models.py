@@ -1,7 +1,7 @@
 """How often a JPEG sent to a frontend gets the label that the model's own pipeline gives it.
 
 That pipeline is timm's transform or the Hugging Face processor, and then PyTorch. tailcut gets only
-the exported ONNX file and the configuration beside it. docs/photos.md has the results.
+the exported ONNX file and the configuration beside it. docs/models.md has the results.
 
     .venv/bin/uv venv runs/hub/venv
     .venv/bin/uv pip install -p runs/hub/venv timm transformers onnxscript onnxruntime

@@ -1,6 +1,6 @@
 """How late a response is in the four cases in which nothing can keep it in time.
 
-Results are in PROMISES.md. It starts a fleet with the demo's model, and prints each case.
+PROMISES.md lists the cases. It starts a fleet with the demo's model, and times each.
 Responses are timed by the kernel. Needs `make build` to have run, and `ulimit -n` of over 3,000:
 
     .venv/bin/python benchmarks/late_responses.py

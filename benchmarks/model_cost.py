@@ -85,7 +85,8 @@ def row(name: str, photos: list[Path], args: argparse.Namespace) -> str:
     command, pipe = [PEER_PYTHON, PEERS / "bare.py", for_runtime, tuned], subprocess.PIPE
     turns = []
     with (
-        serve(bundle) as ours,
+        # The libraries are timed without decoding too.
+        serve(bundle, flags=["--send-rows"]) as ours,
         subprocess.Popen(command, stdin=pipe, stdout=pipe, text=True) as bare,
     ):
         assert bare.stdin and bare.stdout

@@ -39,8 +39,10 @@ def is_answered(address: str, file: bytes, deadline_ms: int = 20_000) -> bool:
 
 
 def cpu_ms(pid: int) -> float:
-    ticks = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[11:15]
-    return 1e3 * sum(map(int, ticks)) / os.sysconf("SC_CLK_TCK")
+    ticks = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[13:15]
+    # This is the clock that clock_getcpuclockid(3) gives. Only its children's time is in ticks.
+    own = time.clock_gettime(~pid << 3 | 2)
+    return 1e3 * (own + sum(map(int, ticks)) / os.sysconf("SC_CLK_TCK"))
 
 
 def cost(frontend: Frontend, files: list[bytes]) -> list[float]:
@@ -93,7 +95,10 @@ def main() -> None:
         frontends = []
         for program in (args.other, TAILCUT):
             folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
-            frontends.append(start(stack.enter_context(Nodes(folder)), program, RECIPE))
+            nodes = stack.enter_context(Nodes(folder))
+            # Or the smaller JPEGs would go to lanes, and seem to cost nothing.
+            nodes.environment["TAILCUT_SEND_ROWS"] = "true"
+            frontends.append(start(nodes, program, RECIPE))
         if not args.rate:
             return print_costs(frontends, kinds)
         for name, (_, address) in 3 * [*zip(["before", "now"], frontends, strict=True)]:

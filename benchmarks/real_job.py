@@ -134,7 +134,7 @@ def run(args: argparse.Namespace) -> None:
     args.out.parent.mkdir(parents=True, exist_ok=True)
     for seed in args.seeds:
         for name, point in points.items():
-            t_ms = bare_runtime_ms(args.bundle)
+            t_ms = args.t_ms or bare_runtime_ms(args.bundle)
             for system in args.systems:
                 row = {"point": name, "system": system, "t_ms": round(t_ms, 1)}
                 row |= bench(args, seed, flags_for(system, point, t_ms))
@@ -144,7 +144,8 @@ def run(args: argparse.Namespace) -> None:
 
 
 def pooled(runs: list[Run], key: str = "missed") -> float:
-    """In percent."""
+    """In percent, over the runs that have that figure."""
+    runs = [it for it in runs if it[key] is not None]
     queries = sum(it["offered"] for it in runs)
     return float(100 * sum(it[key] * it["offered"] for it in runs) / queries)
 
@@ -239,6 +240,7 @@ def main() -> None:
     runner.add_argument("--points", type=names, default=list(POINTS)[:5], help=",".join(POINTS))
     runner.add_argument("--systems", type=names, default=["tailcut", *PEERS], help="or `resend`")
     runner.add_argument("--seconds", type=int, default=20)
+    runner.add_argument("--t-ms", type=float, help="an inference's time, to fix the load")
     runner.add_argument("--out", type=Path, default=Path("runs/real-job.jsonl"), help="is added to")
     tabler = commands.add_parser("table", help="pool the runs of each point")
     tabler.set_defaults(command=table)

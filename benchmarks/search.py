@@ -11,7 +11,11 @@ STANDARD_ERRORS = 2
 LEAST_CLUSTER = 2
 # Rates this close are not told apart.
 RESOLUTION = 0.03
-MOST_RUNS = 4
+MOST_RUNS = 6
+# Of the ceiling.
+FIRST_SHARES = (0.6, 0.72, 0.84)
+# A target that fails below this share is given up.
+LEAST_SHARE = 0.35
 
 
 @dataclass
@@ -69,6 +73,8 @@ class Search:
     def proposal(self, target: float) -> tuple[float, float]:
         """What another run is worth for this target, and its rate."""
         low, high = self.bounds(target)
+        if high < LEAST_SHARE * self.ceiling:
+            return 0, 0
         unsettled = sorted(rate for rate in self.steps if low < rate < high)
         ends = [low, *unsettled, high]
         gaps = list(itertools.pairwise(ends))
@@ -83,9 +89,12 @@ class Search:
             return weight * (high - low) / (1 + self.steps[rate].runs), rate
         return weight * (end - start), (start + end) / 2
 
-    def next_rate(self) -> float | None:
-        worth, rate = max(map(self.proposal, TARGETS))
-        return rate if worth else None
+    def next_rates(self) -> list[float]:
+        """For one run, which starts a fleet once and plays them in rising order."""
+        if not self.steps:
+            return [share * self.ceiling for share in FIRST_SHARES]
+        best = sorted(map(self.proposal, TARGETS), reverse=True)[: len(FIRST_SHARES)]
+        return sorted(rate for worth, rate in best if worth)
 
     def result(self, target: float, cores: int) -> str:
         low, high = self.bounds(target)

@@ -1,17 +1,18 @@
-"""One real server and frontend, sent one photo at a time, and where their CPU goes."""
+"""One real server and frontend, sent photos, and the server's CPU."""
 
 import http.client
 import json
 import sys
 import tempfile
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 
 sys.path.append(str(Path(__file__).resolve().parent.parent / "harness"))
 
 from nodes import Nodes
-from processes import cpu_s, named, read
+from processes import cpu_s, named
 
 
 def jpegs(folder: Path) -> list[Path]:
@@ -28,37 +29,37 @@ def processor() -> str:
 
 
 class Served:
-    def __init__(self, nodes: Nodes, bundle: Path) -> None:
+    def __init__(self, nodes: Nodes, bundle: Path, lanes: int, flags: Sequence[str]) -> None:
         nodes.run("deploy", bundle)
-        server = nodes.server(lanes=1)
+        server = nodes.server(lanes=lanes)
         server.ready()
-        fleet = nodes.frontend()
-        self.server, [self.frontend] = server.process.pid, fleet.pids("frontends")
-        self.address = fleet.http
+        fleet = nodes.frontend(flags=flags)
+        self.server, self.address = server.process.pid, fleet.http
         manifest = json.loads((bundle / "manifest.json").read_text())
         self.path = "/classify" if "output" in manifest else f"/v2/models/{manifest['model']}/embed"
 
     def spent_s(self) -> dict[str, float]:
-        threads = [int(it.name) for it in Path(f"/proc/{self.frontend}/task").iterdir()]
-        decoders = [it for it in threads if read(it, "comm").endswith("photo\n")]
-        return {
-            "server": cpu_s(self.server),
-            "kernels": sum(map(cpu_s, named("worker", self.server))),
-            "frontend": cpu_s(self.frontend),
-            "decoder": sum(int(read(it, "schedstat").split()[0]) for it in decoders) / 1e9,
-        }
+        lanes = sum(map(cpu_s, named("worker", self.server)))
+        return {"server": cpu_s(self.server), "lanes": lanes}
 
-    def cpu_ms(self, photos: list[Path]) -> dict[str, float]:
-        """For each photo. `kernels` is a part of `server`, and `decoder` of `frontend`."""
-        before, connection = self.spent_s(), http.client.HTTPConnection(self.address)
+    def send(self, photos: list[Path]) -> None:
+        connection = http.client.HTTPConnection(self.address)
         for photo in photos:
             connection.request("POST", self.path, photo.read_bytes())
             if b'"exact"' not in (said := connection.getresponse().read()):
                 sys.exit(f"error: {photo} got no exact answer, but {said!r}")
-        return {part: 1e3 * (s - before[part]) / len(photos) for part, s in self.spent_s().items()}
+
+    def cpu_ms(self, photos: list[Path], clients: int = 1) -> dict[str, float]:
+        """For each photo, when each client sends them all. `lanes` is a part of `server`."""
+        before = self.spent_s()
+        with ThreadPoolExecutor(clients) as pool:
+            list(pool.map(self.send, [photos] * clients))
+        count = clients * len(photos)
+        return {part: 1e3 * (s - before[part]) / count for part, s in self.spent_s().items()}
 
 
 @contextmanager
-def serve(bundle: Path) -> Iterator[Served]:
+def serve(bundle: Path, lanes: int = 1, flags: Sequence[str] = ()) -> Iterator[Served]:
+    """The `flags` are the frontend's."""
     with tempfile.TemporaryDirectory() as folder, Nodes(Path(folder)) as nodes:
-        yield Served(nodes, bundle)
+        yield Served(nodes, bundle, lanes, flags)

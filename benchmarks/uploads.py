@@ -1,6 +1,6 @@
 """How long each kind of upload takes by each way in, for a trivial model with ResNet-18's recipe.
 
-Each figure is the median in ms of requests sent one at a time. docs/photos.md has the results.
+Each figure is the median in ms of requests sent one at a time. cost.md has the results.
 
     PYTHONPATH=harness .venv/bin/python benchmarks/uploads.py SMALL.jpg LARGE.jpg
 """

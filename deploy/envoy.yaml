@@ -1,5 +1,5 @@
 # The best that we found a stock Envoy to do in front of tailcut's frontends, for a 60 ms deadline.
-# docs/client.md has the figures, beside those of `tailcut proxy`.
+# Journal 4601 has the figures, beside those of `tailcut proxy`.
 #
 # Envoy cannot tell a frozen frontend from a busy one by its requests. So it probes each frontend
 # all the time, cuts the connections of one that misses a probe, and retries what was on them.

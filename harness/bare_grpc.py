@@ -39,7 +39,7 @@ def infer_message(batch: np.ndarray, request_id="", **parameters) -> bytes:
 class BareGrpc:
     """Until it `widen`s its windows, it takes no more than 64 KiB of responses."""
 
-    def __init__(self, address: str):
+    def __init__(self, address: str, connect=connect):
         self.socket, self.h2 = connect(address), H2Connection()
         self.heads, self.endings, self.ended = {}, {}, set()
         self.bodies = defaultdict(bytearray)

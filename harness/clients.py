@@ -106,6 +106,18 @@ def connect(address: str) -> socket.socket:
     return socket.create_connection((host, int(port)), timeout=PATIENCE_S)
 
 
+def connect_as_by_ethernet(address: str) -> socket.socket:
+    """For a client that leaves much unread for long. Once it reads, its window may be shorter than
+    one of loopback's segments. Linux then sends nothing until its next probe, up to two minutes on.
+    """
+    host, port = address.rsplit(":", 1)
+    connection = socket.socket()
+    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, 1460)
+    connection.settimeout(PATIENCE_S)
+    connection.connect((host, int(port)))
+    return connection
+
+
 def post_head(length: int, *headers: str) -> bytes:
     lines = [f"POST {INFER} HTTP/1.1", "Host: tailcut", f"Content-Length: {length}", *headers]
     return "\r\n".join([*lines, "", ""]).encode()

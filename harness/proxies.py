@@ -31,9 +31,9 @@ def addresses(fleet) -> list[str]:
 
 
 @contextmanager
-def running_proxy(frontends: list[str], *flags, http="127.0.0.1:0", **options):
+def running_proxy(frontends: list[str], *flags, http="127.0.0.1:0", program=TAILCUT, **options):
     ports = [f"--http={http}", "--grpc=127.0.0.1:0"]
-    command = [TAILCUT, "proxy", "--frontends", ",".join(frontends), *ports, *flags]
+    command = [program, "proxy", "--frontends", ",".join(frontends), *ports, *flags]
     with subprocess.Popen(command, stdout=subprocess.PIPE, **options) as process:
         try:
             yield Proxy(**json.loads(process.stdout.readline()), process=process)

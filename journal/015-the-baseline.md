@@ -33,7 +33,7 @@ The bar was 0.1% and a third of `plain`.
 ## What was kept
 
 *Added later.* The rows of seeds 11 to 13 were not kept, nor the seeds and rows of the first simulation, whose code was `d464444` or near it.
-The baseline ran again on real processes with seeds 7101 to 7103: [`015-baseline.jsonl`](015-baseline.jsonl).
+The baseline ran again on real processes with seeds 7101 to 7103: [`015-baseline.jsonl`](data/015-baseline.jsonl).
 
 [Simulated again](123-replaying-the-first-choices.md) with seeds 12201 to 12203, whose means follow: on `slice`, `auto` missed 0.006%, `parm` 0.060%
 and `plain` 0.31%, and `fast-model` had 12.5% reconstructed. `storm` missed 0.25%, with the routing fix that the 0.72% above lacks.

@@ -6,7 +6,7 @@
 The fleet is `slice.toml`'s: 24 servers and 6 spares, each frozen 1% of the time, and a 60 ms deadline. Load is a share of
 what the 24 can do. Slower models get more lanes, so that the query rate stays alike.
 
-![Queries missed, by inference time, load and kind of stall](026-sweep.png)
+![Queries missed, by inference time, load and kind of stall](data/026-sweep.png)
 
 - **Up to a third of the deadline, parity is not needed.** There is time to ask again. `resend` missed nothing, and `auto`
   turns parity off: no reconstructions, at most 1.02 inferences a query, and at most 3 misses a point.
@@ -22,7 +22,7 @@ what the 24 can do. Slower models get more lanes, so that the query rate stays a
 - **Long stalls are the easy kind.** Most of the harm is done as a stall begins, and there are fewer of them. These points rest
   on a few dozen stalls each, so they are the least sure.
 
-![The same, counting wrong labels as well](026-sweep-good.png)
+![The same, counting wrong labels as well](data/026-sweep-good.png)
 
 `parm` looks far worse here, since it answers about one query in six with a reconstruction.
 
@@ -50,6 +50,6 @@ make build
 .venv/bin/python benchmarks/sweep.py run --seed 4101    # 588 runs, 26 core-minutes
 .venv/bin/python benchmarks/sweep.py report             # the charts and the table
 ```
-Each run is in [026-sweep.jsonl](026-sweep.jsonl), and none broke a promise. The simulator has no CPU cost and no
+Each run is in [026-sweep.jsonl](data/026-sweep.jsonl), and none broke a promise. The simulator has no CPU cost and no
 hiccups of the operating system, so real processes miss more: see [the peers](../benchmarks/peers.md) for some.
 `hedge` has one tuning for all loads. [One made for half load](026-the-sweep.md) does better there.

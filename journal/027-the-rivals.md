@@ -48,7 +48,7 @@ and version check, since the promises hold under every policy.
 ## What was kept
 
 *Added later.* The seeds and rows were not kept. One loser has a commit: the hedge that stops between 90% and 97% (`ec8f750`,
-replaced in `f2a3436`). All the rivals have run on real processes since, with their seeds and rows: [`027-earlier.jsonl`](027-earlier.jsonl).
+replaced in `f2a3436`). All the rivals have run on real processes since, with their seeds and rows: [`027-earlier.jsonl`](data/027-earlier.jsonl).
 
 [Simulated again](123-replaying-the-first-choices.md) with seeds 12201 to 12203, whose means follow: that hedge missed 0.14% of `slice`, not 0.11%, and
 the one that replaced it 0.12%. `resend` missed 0.091% with a heartbeat every 7.7 ms and 0.074% as chosen, as above.

@@ -33,4 +33,4 @@ benchmarks/matrix.py run slice storm uneven --policies auto --seeds 7101,7102,71
     --options=--bundle=runs/slots --out runs/slots.jsonl
 ```
 
-The runs are beside this entry: [`parity`](029-code-parity.jsonl), [`slots`](029-code-slots.jsonl) and [the simulated ones](029-simulated.jsonl).
+The runs are beside this entry: [`parity`](data/029-code-parity.jsonl), [`slots`](data/029-code-slots.jsonl) and [the simulated ones](data/029-simulated.jsonl).

@@ -8,7 +8,7 @@ member, since it knows them all by name. The first thing to give out at ten time
 ## Real processes, 30 to 750 servers
 
 `benchmarks/growth.py` on one 8-core virtual machine at `4936a24`, with a three-member etcd and 20 queries a second for each frontend.
-Ranges are over three runs ([047-growth.jsonl](047-growth.jsonl)). None had a violation.
+Ranges are over three runs ([047-growth.jsonl](data/047-growth.jsonl)). None had a violation.
 
 | servers + frontends | 30 + 8 | 150 + 40 | 750 + 200 |
 |---|--:|--:|--:|

@@ -21,7 +21,7 @@ With `--set service.parity_cost=1`, `slice` on seed 1 gave the counts that bc3ff
 ## Do real servers follow the formula?
 `loadgen.toml` at 1,000 queries a second for 8 s, under `parm`, which spends the same whatever it sees. Medians of seeds 6411 to 6413,
 on three cores of a busy machine. The first row sets the parity's cost, and the others take the remade demo bundle's 1.06.
-Rows: [064-formula-real-and-simulated.jsonl](064-formula-real-and-simulated.jsonl).
+Rows: [064-formula-real-and-simulated.jsonl](data/064-formula-real-and-simulated.jsonl).
 
 | `--set` | p50 ms, real | simulated | `cost`, real | simulated | reconstructed, real | simulated |
 |---|--:|--:|--:|--:|--:|--:|
@@ -37,7 +37,7 @@ that waits for the batch before it pays that twice. We did not measure that caus
 
 ## Where the policy of bc3ff6e stands
 Simulated at ad8deef, with that policy and its demo bundle. Missed %, median of seeds 6401 to 6403, with the range for `auto`.
-Rows: [064-unkind-before.jsonl](064-unkind-before.jsonl).
+Rows: [064-unkind-before.jsonl](data/064-unkind-before.jsonl).
 
 | | servers | `auto` | its `cost` | `resend` | `hedge` | `plain` | `coded` |
 |---|--:|--:|--:|--:|--:|--:|--:|

@@ -17,7 +17,7 @@
 120 workloads took 22 minutes of CPU, which is under four on six cores.
 
 ## The policy of bc3ff6e loses 30 of 120
-`tailcut sim-random --seed 640000` at 12c3826. Rows: [065-random-before.jsonl](065-random-before.jsonl).
+`tailcut sim-random --seed 640000` at 12c3826. Rows: [065-random-before.jsonl](data/065-random-before.jsonl).
 The best rival was `resend` in 17 losses and `hedge` in 13. No promise was broken in the 600 runs.
 
 | Workloads with | lost | of |

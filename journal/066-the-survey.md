@@ -13,7 +13,7 @@
 
 ## The check
 Ten Tritons of two instances, 30 ms inside the model, 280 queries a second, each frozen 3% of the time. The survey watches a round-robin client, and then
-each policy runs on the same Tritons with other arrivals and stalls. Rows: [survey.jsonl](../benchmarks/results/survey.jsonl).
+each policy runs on the same Tritons with other arrivals and stalls. Rows: [survey.jsonl](data/066-survey.jsonl).
 
 **The first fit (0393a73, seeds 6601 to 6603) was within a factor of two in only 28 of 48 runs.** At 100 ms it forecast 0.5% for policies that missed
 0.05% or less. We had tried only 60 ms before, where every policy missed over 1% and any forecast would have passed. There were two causes:

@@ -22,7 +22,7 @@ In all 36 runs, 270 million queries, every answer was checked and no promise was
 | [Quiet](#earlier-runs) | `30ce5c2`, `556d048` | 6 | 0.0024-0.021% | 0.010%, 0.004% | 6 | 4 |
 
 The demo's model really runs on CPU, and an injected 32 ms stands in for an accelerator. Clients run on their frontends' machines, so
-there is no network between those two. This is every full-size run that we made; [067-kestrel.jsonl](067-kestrel.jsonl) has more of each.
+there is no network between those two. This is every full-size run that we made; [067-kestrel.jsonl](data/067-kestrel.jsonl) has more of each.
 
 A run has 7.2 million measured queries, or 10.8 million on the bad day. "Forecast" is `tailcut sim` on the same commit, given the measured
 round trip. "Worst host" is the share of the run's misses that fell on one of the 15 frontend machines. "Stolen" is the CPU time

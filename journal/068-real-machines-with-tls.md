@@ -1,6 +1,6 @@
 # Real machines again: TLS, proxies and photos
 
-[Entry 127](127-kestrel-before-the-mends.md) has the results, and [the rows](127-kestrel.jsonl) the seeds. This is what went wrong on the way.
+[Entry 127](127-kestrel-before-the-mends.md) has the results, and [the rows](data/127-kestrel.jsonl) the seeds. This is what went wrong on the way.
 
 ## Runs that are not in the results
 | | |

@@ -33,7 +33,7 @@ Redundancy may take a quarter of the lanes at peak, more while servers are under
 - **Refusals.** Each lowers the ceiling by two points. It rises as redundancy saves queries, and ever faster while none is refused.
 
 ## Results
-At 88dce4b, median of seeds 7201 to 7203. Rows: [072-unkind-after.jsonl](072-unkind-after.jsonl). "Before" is from entry 64, on other seeds.
+At 88dce4b, median of seeds 7201 to 7203. Rows: [072-unkind-after.jsonl](data/072-unkind-after.jsonl). "Before" is from entry 64, on other seeds.
 
 | | before | `auto` (range) | its `cost` | `resend` |
 |---|--:|--:|--:|--:|
@@ -104,7 +104,7 @@ A copy and a seat together once helped long tails ([22](022-when-to-rebuild.md))
   and the load's own swings add about 0.02%.
 - **`auto` still loses about 10 of 120 random workloads, against a target of 3.** Four draws, each on the code of its moment and each looked at afterwards: 9 at
   `--seed 640000` (with 200,000 queries each), 9 at 710000, 9 at 720000, and 10 at 730000 on adebfd0. Rows of the last three:
-  [072-random-after.jsonl](072-random-after.jsonl). Each round mended the losses in front of us, and fresh seeds brought as many of another kind.
+  [072-random-after.jsonl](data/072-random-after.jsonl). Each round mended the losses in front of us, and fresh seeds brought as many of another kind.
   Of the last ten, four run batches and four have crowding, and in six the winner is `coded`: `auto` fears what parity will cost, and sends too little. The widest gap
   was 0.41% against 0.004% (730074). The plan estimates that cost, and never tries it out.
 - **`costly-parity` is at its limit of 0.005%,** under it on some seeds and over it on others. A parity query of 46 ms is itself late about one time in fifteen.

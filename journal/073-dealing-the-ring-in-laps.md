@@ -23,7 +23,7 @@ Ten seconds of each workload, seed 1, on a working copy of f036889. The first so
 They are alike, so we chose on other grounds. With none, a frontend's stretches could fall on the same four racks. With 16, many frontends that are each a
 little hot would still share a stretch. So the first stretch is eight servers long. The old ring is in bc3ff6e.
 
-The whole workloads, on seeds 7201 to 7203. Rows: [full-size-simulated.jsonl](073-full-size-simulated.jsonl).
+The whole workloads, on seeds 7201 to 7203. Rows: [full-size-simulated.jsonl](data/073-full-size-simulated.jsonl).
 
 | | commit | missed % | worst frontend of any run, % | most links of a server | heartbeats a query |
 |---|---|---|--:|--:|--:|

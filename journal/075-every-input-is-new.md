@@ -19,7 +19,7 @@ late, or whose group had lost two. The parity's server has had that input alread
 It must find a free lane: on a batch server it would otherwise wait behind its own parity. The plan now counts on that re-send, except where that server stalls too.
 
 Means of seeds 7501 to 7505, or 7520 for `night`. The last columns have entries [76](076-where-the-plan-was-wrong.md) and [77](077-small-batches-and-familiar-servers.md) too.
-Rows: [075-new-inputs.jsonl](075-new-inputs.jsonl).
+Rows: [075-new-inputs.jsonl](data/075-new-inputs.jsonl).
 
 | | limit | repeats, 010016e | new, 010016e | new, d078a6c (worst) | heartbeats a query, before and after |
 |---|--:|--:|--:|--:|--:|

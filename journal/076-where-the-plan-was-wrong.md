@@ -30,8 +30,8 @@ Dropped for no clear gain: four times the memory for the shape, gambling on long
 | 810000, 820000, 830000 | each with what the draws before it taught | 2, 4 and 3 of 120 |
 | **840000** | **370e1cd, the last** | **7 of 120** |
 
-All but the last left out `plain`, and played the rivals only where `auto` could lose. Rows: [076-random-rounds.jsonl](076-random-rounds.jsonl) and
-[076-random-last.jsonl](076-random-last.jsonl). **The aim of 3 is missed,** and these counts alone do not show a gain, partly as the rivals share most of the mending.
+All but the last left out `plain`, and played the rivals only where `auto` could lose. Rows: [076-random-rounds.jsonl](data/076-random-rounds.jsonl) and
+[076-random-last.jsonl](data/076-random-last.jsonl). **The aim of 3 is missed,** and these counts alone do not show a gain, partly as the rivals share most of the mending.
 On the last draw the old `auto` loses to the new on 15 workloads, and beats it on 2. Against today's rivals it would lose 16.
 
 Of the seven, two have mild crowding and `coded` wins (840009, 840103). The old `auto` did better on both, so the factor of 2.5 is probably too much there: it was chosen on

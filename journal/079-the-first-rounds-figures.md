@@ -16,7 +16,7 @@ and **no benchmark of tailcut broke a promise**. No run was dropped: `benchmarks
 alternating ones, which are given in full where they are used. They are of `f95f7dc`, the last commit to change what a node does.
 A † marks `f65ff14`, which differs from it only in draining and in a photo's deadline.
 
-![Share of queries that missed a 60 ms deadline, by policy](079-missed.svg)
+![Share of queries that missed a 60 ms deadline, by policy](data/079-missed.svg)
 
 ## Targets for `auto`
 | [workload](../workloads) | missed, target | missed, % | other targets | |
@@ -81,7 +81,7 @@ In `overload`, measured earlier, the baseline gave 6,770 answers in the surge's 
 203 us in frontends and 307 in servers, from 166 and 288, and three quarters more at `night`. And `fast-model`'s p99.9 rose from 13 to 22 ms, as it now waits for exact answers.
 
 ## Where parity wins, and where it does not
-![Queries missed, by inference time, load and kind of stall (simulated)](026-sweep.png)
+![Queries missed, by inference time, load and kind of stall (simulated)](data/026-sweep.png)
 
 - **Inference under a third of the deadline:** parity is not needed, since there is time to ask again. `auto` turns it off.
 - **Half to two thirds:** parity wins. It misses close to what duplicates do, on 30 servers instead of 48.
@@ -170,4 +170,4 @@ benchmarks/matrix.py run lean --servers 18,20,24,30,36,48 --seeds 11601,11602,11
 Unless said otherwise, runs were on a 32-core Intel Xeon virtual machine that had other work on other cores. Fleets of 30 servers had 5 or 6 cores
 of their own, the soak 4, `overload` 16, and shares of Kestrel the whole machine. [docs/benchmarking.md](../docs/benchmarking.md) says how the load and faults are made, and what is checked.
 
-The rows for [every policy](079-policies.jsonl), for [what one machine holds](079-one-machine.jsonl) and for [the soak](079-soak.jsonl) are beside this entry.
+The rows for [every policy](data/079-policies.jsonl), for [what one machine holds](data/079-one-machine.jsonl) and for [the soak](data/079-soak.jsonl) are beside this entry.

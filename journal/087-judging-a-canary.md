@@ -9,7 +9,7 @@ version. But a fleet that stalls makes both versions miss, and a sound version t
 Frontends count requests, and those with a refused row, for each version. They put the counts in their reports, so the verdict is one
 more pure function of the store. To see how sound canaries behave, we rolled between the two demo versions 48 times, at 10% for 10 s,
 in 12 runs of nine workloads (seeds 8511 to 8517 on 2aba847, 8521 to 8525 on 2f486b9; rows in
-[087-canary.jsonl](087-canary.jsonl)):
+[087-canary.jsonl](data/087-canary.jsonl)):
 
 ```sh
 .venv/bin/python benchmarks/canary.py workloads/storm.toml --seed 8511

@@ -65,7 +65,7 @@ The trainer now adds one shift for each size, such that the estimate has as many
 
 `tailcut train --steps 0` (no fine-tuning) on 4,000 photos, and `tailcut eval` on 2,000 others, at k = 4. The machine was busy, so the
 search, which goes by measured times, chose differently from run to run. The trainer's calibration changed between the
-two series, and the second was cut short. [Raw rows](090-taggers.jsonl).
+two series, and the second was cut short. [Raw rows](data/090-taggers.jsonl).
 
 | | seed | full groups | a group of one | calibration error |
 |---|--:|--:|--:|--:|

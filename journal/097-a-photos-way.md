@@ -1,5 +1,7 @@
 # Pixels between nodes, and not floats or files
 
+*Decoding every photo at the frontend was replaced by [3800](3800-files-to-lanes.md).*
+
 **Problem.** A float model's query was 602 kB between nodes, which at 120,000 a second is over 70 GB/s, and its group was
 encoded on the query thread. The aim, for 600 uploads a second of 500x375 with parity on every group: at most 260 kB a query,
 5 ms added at p99, 0.7 of a frontend core, and no encoding on the query thread.

@@ -11,7 +11,7 @@ inside the frontend. That is 0.24% of all queries, and the target was 0.01%.
 - **Moving** (commit `2037ffd`, removed in `f28d55e`). No receipts. The client pings every 4 ms, or every 2 (*hasty*), for as long
   as a query is open. A query that moves is answered anew, by a small parity query if there is no time for the model.
 
-Simulated with that commit, seeds 10011-10013, missed %. The rows are in [results/clients.jsonl](../benchmarks/results/clients.jsonl).
+Simulated with that commit, seeds 10011-10013, missed %. The rows are in [data/100-clients.jsonl](data/100-clients.jsonl).
 
 | | stock client | moving | hasty | **receipts** |
 |---|--:|--:|--:|--:|

@@ -3,7 +3,7 @@
 *Its figures were replaced by those of [110](110-real-photos-measured-again.md). The method and the commands still hold.*
 
 Every figure is from `tailcut eval` on 2,000 test photos on which nothing was chosen, with k=4. `benchmarks/real_models.py`
-makes the models and the split, and `benchmarks/results/real-photos.jsonl` has every size of every run but the ResNet's.
+makes the models and the split, and `journal/data/106-real-photos.jsonl` has every size of every run but the ResNet's.
 
 ```sh
 tailcut train --model runs/real/models/lite0.onnx --data runs/real/data --mean 127 --std 128 --out bundle --seed 1 --minutes 6.5

@@ -3,7 +3,7 @@
 *Entries [171](171-a-better-quantiser.md) and [172](172-learning-where-it-pays.md) have newer figures.*
 
 The method and the split are [entry 106](106-real-photos-measured.md)'s, and [entry 109](109-choosing-a-tile-on-a-busy-machine.md) says what changed.
-Every figure is from `tailcut eval` on the 2,000 test photos, on a crowded AMD EPYC with VNNI. `benchmarks/results/real-photos.jsonl` has every size
+Every figure is from `tailcut eval` on the 2,000 test photos, on a crowded AMD EPYC with VNNI. `journal/data/106-real-photos.jsonl` has every size
 of every run. The code changed between runs, so each row says which it had, and no run that finished is left out. Bold figures miss.
 
 ## Lite0 in int8

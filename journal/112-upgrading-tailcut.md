@@ -40,7 +40,7 @@ PYTHONPATH=harness .venv/bin/python benchmarks/upgrade.py --seeds 9963 19228 718
 
 At `8a95042`, on a quiet machine with 32 cores: ten servers and two frontends on etcd, 1,600 queries a second
 (Kestrel's load), an injected 32 ms, and a deadline of 60 ms. Each roll stops every node with SIGTERM and starts
-it again, a second apart. [The raw rows.](112-upgrade.jsonl)
+it again, a second apart. [The raw rows.](data/112-upgrade.jsonl)
 
 | Roll | Queries, over six seeds | Missed | Reconstructed |
 |---|---|---|---|

@@ -86,7 +86,7 @@ was written into the documents after a failure does not make the check wrong.
 
 | Change | Verdict | Now |
 |---|---|---|
-| A good input may be called `poison` after the poison's scene | **It excused the system.** One tenant's input got another's photo banned, with the advice not to retry. | The system [has a trial](../docs/trust.md#an-input-that-crashes-or-hangs-the-model), and the exemption is gone. |
+| A good input may be called `poison` after the poison's scene | **It excused the system.** One tenant's input got another's photo banned, with the advice not to retry. | The system [has a trial](../docs/bad-inputs.md#an-input-that-crashes-or-hangs-the-model), and the exemption is gone. |
 | ... and `model_failed` while a backend gives NaN | **It excused the system.** A node's fault may cost time, and this tells a client to give up. Seeds 3103 and 3104 each met it once. | The exemption is gone. |
 | No NaN is sent to `parm` | The check was wrong, as `parm` is by definition "the first answer wins". But sending nothing was not as strict. | It is sent again. Only a marked reconstruction may stand in for `model_failed`, and not with `exact_only`. |
 | The short form times nothing closely | Right: `make test` holds no timed tests. The full form kept the 5 ms, and 20 s is what the short one had in release 0.1. | `--short --timed` has the close check. |

@@ -20,7 +20,7 @@ went wrong, and not speeds.
 | A gzip bomb | Over gRPC too, and through a proxy that both tenants share | Held: 0 of 300 late |
 | A blocked audit log | A pipe with no reader yet | **Broke** |
 | Poison | It kills whole servers: 16 of them, 6 frontends, a proxy that retries | Held: 2 died |
-| | It crashes backends, and is sent again at once through a proxy with 4 frontends | 8 of 10 crashed, which is [the stated limit](../docs/trust.md#an-input-that-crashes-or-hangs-the-model) |
+| | It crashes backends, and is sent again at once through a proxy with 4 frontends | 8 of 10 crashed, which is [the stated limit](../docs/bad-inputs.md#an-input-that-crashes-or-hangs-the-model) |
 | | There is no poison, only a slow model or a pause | **Broke** |
 | An unfetchable bundle | One folder gone, and one file that blocks for ever when read | Held: nodes joined after 10 s and served the third model |
 | A corrupt certificate | An empty `ca.crt`, a missing key and a stranger's certificate, then etcd down for 14 s | Held |

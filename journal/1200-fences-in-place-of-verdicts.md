@@ -1,9 +1,9 @@
 # 1200. Fences in place of verdicts
 
 **The problem.** Six known issues gave wrong `exact` answers, and three more kept sound servers out or refused good inputs. All came from one design: which output is right was decided by whichever servers were the majority that day, and the decision lived in memory.
-Each repair added a rule. Verdicts followed a server to a new address ([703](703-what-verdicts-still-get-wrong.md)), servers appealed ([906](906-lost-verdicts-drained-a-fleet.md)), acquittals were heard again ([1030](1030-an-acquittal-outlasted-its-majority.md)), and newcomers waited ([1039](1039-others-used-a-newcomer-before-its-trial.md)).
-Each rule then had failures of its own ([1140](1140-one-paused-juror-quarantined-an-input.md), [1141](1141-one-paused-juror-put-off-rehearings.md)).
-[754](754-two-that-are-wrong-alike.md) concluded that no rule can tell new processors from servers that are wrong alike. That is true only while servers do not say what processor they have.
+Each repair added a rule. Verdicts followed a server to a new address ([703](bugs/703-what-verdicts-still-get-wrong.md)), servers appealed ([906](bugs/906-lost-verdicts-drained-a-fleet.md)), acquittals were heard again ([1030](bugs/1030-an-acquittal-outlasted-its-majority.md)), and newcomers waited ([1039](bugs/1039-others-used-a-newcomer-before-its-trial.md)).
+Each rule then had failures of its own ([1140](bugs/1140-one-paused-juror-quarantined-an-input.md), [1141](bugs/1141-one-paused-juror-put-off-rehearings.md)).
+[754](bugs/754-two-that-are-wrong-alike.md) concluded that no rule can tell new processors from servers that are wrong alike. That is true only while servers do not say what processor they have.
 
 **The choice.** We record three facts that we used to guess.
 

@@ -21,7 +21,7 @@ It was found by looking at the picture.
 
 ## Measured
 
-The program is `benchmarks/libraries` at `c565498`, and its rows are [`122-libraries.jsonl`](122-libraries.jsonl).
+The program is `benchmarks/libraries` at `c565498`, and its rows are [`122-libraries.jsonl`](data/122-libraries.jsonl).
 It ran on five cores of a busy virtual machine.
 
 **Records.** 12 s of `slice` on real processes, 7.3 MB before compression.

@@ -1,6 +1,6 @@
 # 1221. Reading only the code that runs
 
-**The problem.** A reading of ONNX Runtime's code took all 34 MB, so a model of under about 15 ms went without one, and gave wrong answers until the next check ([841](841-the-runtimes-code-was-outside-the-seal.md)).
+**The problem.** A reading of ONNX Runtime's code took all 34 MB, so a model of under about 15 ms went without one, and gave wrong answers until the next check ([841](bugs/841-the-runtimes-code-was-outside-the-seal.md)).
 
 **The rule.** No output leaves until the code has been read since its inference ended. That now includes parity outputs, and a reference's output that replaces a backend's.
 

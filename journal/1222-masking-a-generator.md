@@ -1,6 +1,6 @@
 # 1222. Masking a generator
 
-**The problem.** A random operator keeps its generator and its attributes in one block. The block changed in every run and so left the seal, and a flipped bit in a mean gave wrong answers that no check could find ([1072](1072-two-more-draws-by-chance.md)).
+**The problem.** A random operator keeps its generator and its attributes in one block. The block changed in every run and so left the seal, and a flipped bit in a mean gave wrong answers that no check could find ([1072](bugs/1072-two-more-draws-by-chance.md)).
 
 **The options.**
 - Fixed offsets would break with the next ONNX Runtime.

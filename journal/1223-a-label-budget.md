@@ -1,6 +1,6 @@
 # 1223. A label budget
 
-**The problem.** Under `--tolerance`, a counter rose by one for a mislabelled answer and fell by two for a right one. So a wrong file went unnoticed unless it mislabelled two thirds of the images, and a run of right answers let it off ([1094](1094-an-honest-engine-was-put-out-for-its-labels.md), [1115](1115-an-old-file-got-off-probation.md)). Nobody had chosen that share.
+**The problem.** Under `--tolerance`, a counter rose by one for a mislabelled answer and fell by two for a right one. So a wrong file went unnoticed unless it mislabelled two thirds of the images, and a run of right answers let it off ([1094](bugs/1094-an-honest-engine-was-put-out-for-its-labels.md), [1115](bugs/1115-an-old-file-got-off-probation.md)). Nobody had chosen that share.
 
 **The rule.** The operator names the share, with `--label-budget`. Past it, every answer is compared until the backend loads the model again.
 

@@ -11,7 +11,7 @@ give means with no raw rows, and most give no seeds. Git's history has neither, 
 
 The simulator replays exactly on any commit. So `benchmarks/history.py` builds the commits of that day, makes a
 one-line edit for each loser that can be had by one, and plays seeds 12201 to 12203. The 150 rows are
-[`123-history.jsonl`](123-history.jsonl), and none has a violation. Each entry now ends with what was kept and the new means.
+[`123-history.jsonl`](data/123-history.jsonl), and none has a violation. Each entry now ends with what was kept and the new means.
 The edits are our reading of the entries, and need not be the ones that were first tried.
 
 ## What it showed

@@ -1,6 +1,6 @@
 # 1240. One rule withdraws a version
 
-**The problem.** A command inferred that a server had let a version go from what it did not offer, so one that was still loading passed for one that had ([1091](1091-a-loading-server-ignored-its-recall.md)). Nothing held a frontend to a version's share or defaults, so every absent frontend failed `configure`, and barred any canary of a version that had served before. That is what made `helm rollback` fail for good after one lost pod.
+**The problem.** A command inferred that a server had let a version go from what it did not offer, so one that was still loading passed for one that had ([1091](bugs/1091-a-loading-server-ignored-its-recall.md)). Nothing held a frontend to a version's share or defaults, so every absent frontend failed `configure`, and barred any canary of a version that had served before. That is what made `helm rollback` fail for good after one lost pod.
 
 **The rule.** An epoch lists each model's live digests, their shares and its defaults. Servers announce theirs on every link, and the end with the later one decides. A cut-off server is sent the epoch, signed, and acknowledges it by announcing it.
 

@@ -1,13 +1,13 @@
 # 1241. A dead node blocks no order
 
-**The problem.** Each name had one trace, which never expired. Death was guessed from a host's name and a free port, which took live nodes for dead ([1133](1133-another-containers-loopback-looked-free.md)), and could never be shown for a pod on another machine. Traces piled up until every order failed.
+**The problem.** Each name had one trace, which never expired. Death was guessed from a host's name and a free port, which took live nodes for dead ([1133](bugs/1133-another-containers-loopback-looked-free.md)), and could never be shown for a pod on another machine. Traces piled up until every order failed.
 
 **The design.** Each process has a record under a random id, with the digests that it may serve, written before it acts on them. An answer takes a frontend and a server, and either enforces [its epoch](1240-one-rule-withdraws-a-version.md). So an order fails only for an unheard pair. Two things keep pairs rare:
 
 - *Proof from the process's own kernel:* a lock file, an abstract socket, or the clean close of an idle link. A reset is no proof, since firewalls send those. Nor is a close if the two ends see different addresses, since a proxy may have made it.
 - *Rounds.* While any process is newly absent, one frontend counts rounds of 15 s in the store. Two nodes without leases serve together only if the last rounds that they read are at most one apart. In an outage of the store all have the same round, and serve on. No clocks are compared.
 
-**Rejected without building.** Letting records expire takes live nodes for dead ([782](782-nodes-were-forgotten-after-a-day.md)). Asking Kubernetes proves nothing, as a pod that was deleted by force may still run. Leases are only an option, `--needs-store`, whose cost and bound are in 1240.
+**Rejected without building.** Letting records expire takes live nodes for dead ([782](bugs/782-nodes-were-forgotten-after-a-day.md)). Asking Kubernetes proves nothing, as a pod that was deleted by force may still run. Leases are only an option, `--needs-store`, whose cost and bound are in 1240.
 
 **Measured.** Four servers and two frontends ran on etcd, each in its own network, host name and process namespaces, under 100 photos a second. In about 22 s, 24 servers and 12 frontends were replaced under new names. Then came `rollback`, `rollout start` of the version just left, `configure` and `undeploy`. One run each:
 

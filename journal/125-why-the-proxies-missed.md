@@ -1,7 +1,7 @@
 # Why the proxies missed on real machines
 
 **Problem.** Through proxies on machines of their own, `kestrel-everything-stalls` [missed over 2%](068-real-machines-with-tls.md), where one machine missed 0.002%.
-We had guessed twice, and no control had run. The rows of this entry are in [125-proxies-real-machines.jsonl](125-proxies-real-machines.jsonl).
+We had guessed twice, and no control had run. The rows of this entry are in [125-proxies-real-machines.jsonl](data/125-proxies-real-machines.jsonl).
 
 ## Controls first
 Kestrel's rates for each process and machine, at an eleventh and a third of its size, for 20 s. One run each, missed %:

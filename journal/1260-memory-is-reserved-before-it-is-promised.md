@@ -1,19 +1,19 @@
 # 1260. Memory is reserved before it is promised
 
-**The problem.** Three bugs broke one rule. Hundreds of backed-up gRPC connections were closed with requests unanswered ([1114](1114-hundreds-of-backed-up-connections.md)). Two backed-up streams starved
-their connection's other calls ([1105](1105-backed-up-streams-took-their-connections-window.md)). One tenant's uploads closed another's idle connections ([820](820-a-crowd-closed-anothers-few-connections.md)).
+**The problem.** Three bugs broke one rule. Hundreds of backed-up gRPC connections were closed with requests unanswered ([1114](bugs/1114-hundreds-of-backed-up-connections.md)). Two backed-up streams starved
+their connection's other calls ([1105](bugs/1105-backed-up-streams-took-their-connections-window.md)). One tenant's uploads closed another's idle connections ([820](bugs/820-a-crowd-closed-anothers-few-connections.md)).
 Connections and windows were granted freely, and memory was found afterwards by closing someone.
 
 **The rule.** A connection, a request and a stream's window are each reserved first. With no room the new one is refused, and what was accepted stays. `budget.rs` and `window.rs` replace `room.rs`.
 
 | Option | Outcome |
 |---|---|
-| A fixed window of 16 MiB for each connection | It lost 5,649 of 9,600 responses ([1099](1099-a-wider-window-lost-responses.md)). |
+| A fixed window of 16 MiB for each connection | It lost 5,649 of 9,600 responses ([1099](bugs/1099-a-wider-window-lost-responses.md)). |
 | A small fixed window | Not built. At 64 KiB, a float tensor of 602 kB takes ten round trips. |
 | A window that is widened by what streams have filled, while there is room | Chosen. Hyper cannot change a connection's window, so `h2` is used directly. |
 | A wide window of 1 MiB, as before | A large first call took one more round trip, because `h2` holds back up to a third. It is 1.5 MiB. |
 | Fixed charges alone, with no count by the allocator | Rejected. A client can make TLS and `h2` keep far more than an honest one, so a connection counts for the larger of the two. |
-| Deleting triage too | Rejected. Hasty refusals after a freeze would again take 13 to 31 ms in place of 2 to 9 ([560](560-the-hasty-go-first-after-a-freeze.md)). |
+| Deleting triage too | Rejected. Hasty refusals after a freeze would again take 13 to 31 ms in place of 2 to 9 ([560](bugs/560-the-hasty-go-first-after-a-freeze.md)). |
 
 We had expected the crate to shrink. With the last two kept, it grew by about 400 lines.
 

@@ -3,7 +3,7 @@
 *Its figures were replaced by those of [128](128-the-last-series.md).*
 
 These were the results until [the proxies](125-why-the-proxies-missed.md) and the frontend's threads were changed, kept as they were written.
-[benchmarks/kestrel.md](../benchmarks/kestrel.md) has the present ones, and [127-kestrel.jsonl](127-kestrel.jsonl) the rows of these.
+[benchmarks/kestrel.md](../benchmarks/kestrel.md) has the present ones, and [127-kestrel.jsonl](data/127-kestrel.jsonl) the rows of these.
 Every answer was checked, no promise was broken and no process crashed. The machines were shared, and grew noisier during the series.
 The [JPEG runs](128-the-last-series.md#real-inference-on-jpeg-uploads) were made on these machines, at `4d51d4a`.
 

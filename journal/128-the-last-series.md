@@ -2,7 +2,7 @@
 
 *Its figures were replaced by those of [168](168-kestrel-again.md).*
 
-[The results](#every-run) are below as they were published, and [these](128-kestrel.jsonl) are their rows: 17 runs at `537aa8c`, seeds 12801 to 12817. Every start succeeded. Client machines had 6 cores, where
+[The results](#every-run) are below as they were published, and [these](data/128-kestrel.jsonl) are their rows: 17 runs at `537aa8c`, seeds 12801 to 12817. Every start succeeded. Client machines had 6 cores, where
 [the series before](127-kestrel-before-the-mends.md) had 4. A later change to the quarantine is not in these runs.
 
 **The floor was 0.053%, against 0.0063% before, and we did not find out why.** It was eleven bursts of 150 to 540 misses on eleven machines with almost no stolen time, and
@@ -21,7 +21,7 @@ A proxy adds two wake-ups each way on the caller's machine, and nothing covers t
 **The first run with machine faults was mistimed** by 16 s, so its loss of power came after the measured minute. We kept it, and ran one more.
 
 ## The proxy on one machine, again
-No quiet machine was free, so these ran on the series' client machines at their noisiest, seeds 12851 to 12853. [The rows](../benchmarks/results/clients.jsonl) are at the end of that file.
+No quiet machine was free, so these ran on the series' client machines at their noisiest, seeds 12851 to 12853. [The rows](data/100-clients.jsonl) are at the end of that file.
 
 | | stock client | proxy |
 |---|--:|--:|

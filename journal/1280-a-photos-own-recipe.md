@@ -6,7 +6,7 @@ whole cause: on 500 photos, timm's own tensors gave 100%, a bilinear filter 96.6
 
 **Choice.** Format 4 holds the size to resize to, the filter, the rounding of a crop's corner and the colour of padding. These are read from the
 model's configuration, since nobody knows them by heart. With no configuration and no flag, the command asks, because any default is wrong for most models.
-[docs/photos.md](../docs/photos.md#how-close-it-comes) has the labels that result.
+[docs/photos.md](../docs/models.md#how-close-it-comes) has the labels that result.
 
 ## The pixels
 We compared the prepared pixels of 12 photos with those of transformers 5.27.1, for 11 processors in 7 spellings of their configuration each, and with

@@ -32,7 +32,7 @@ A deadline counted from when we read the request. A frontend that is behind read
 | **One read for each TLS message** | Kept. Reads fell from 4.6 a query to 3. |
 | **Routing compares some links, if one of them has nothing against it** | Kept: see below. |
 
-Two cores, alternately, on a quiet machine ([rows and seeds](../benchmarks/results/hot-frontend.jsonl)). No run had a violation.
+Two cores, alternately, on a quiet machine ([rows and seeds](data/130-hot-frontend.jsonl)). No run had a violation.
 
 | | refused, % | late, % | frontend, us |
 |---|--:|--:|--:|

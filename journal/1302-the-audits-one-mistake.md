@@ -1,6 +1,6 @@
 # 1302. The audit's one mistake
 
-In [1150](1150-the-promises-checked-a-fourth-time.md) a request with too many rows waited 3.4 s at a frozen frontend, and was refused as `deadline`. The audit wanted `too_large`.
+In [1150](bugs/1150-the-promises-checked-a-fourth-time.md) a request with too many rows waited 3.4 s at a frozen frontend, and was refused as `deadline`. The audit wanted `too_large`.
 Both are true, and the documents promise that a frontend which wakes does no work for a request that has run out of time. Its rows can be counted only by parsing a large body, which is such work.
 
 To make the frontend parse first would bring back the late refusals that triage ended. So the audit was wrong, and it is replaced by this check:

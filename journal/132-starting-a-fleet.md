@@ -16,7 +16,7 @@ We counted with etcd's own metrics, and profiled it. A server made one connectio
 
 ## Result
 `benchmarks/cold_start.py --servers 225 --frontends 60`, with the nodes and one etcd on six cores of a busy machine. Three runs each, in turns
-([rows](132-cold-start.jsonl)). There are 285 nodes, so each lease beyond that is a retry.
+([rows](data/132-cold-start.jsonl)). There are 285 nodes, so each lease beyond that is a retry.
 
 | | etcd's CPU, s | leases asked for | sent, MB | watch events | all ready, s |
 |---|--:|--:|--:|--:|--:|

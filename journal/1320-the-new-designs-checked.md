@@ -54,7 +54,7 @@ Some are weaker by design. A majority that is wrong alike can get a sound server
 
 ## The review's reproductions
 
-Of 113 on `14e427a`, none shows its bug, 107 pass, and **six cannot tell.** Two of those are the same as [before](510-the-promises-checked-after-the-mends.md#the-reviews-reproductions).
+Of 113 on `14e427a`, none shows its bug, 107 pass, and **six cannot tell.** Two of those are the same as [before](bugs/510-the-promises-checked-after-the-mends.md#the-reviews-reproductions).
 Four play a proxy with frames that have no checksum, which a frontend no longer takes. Two passes showed nothing: one opens such connections too, and `deploy` now refuses the other's endless model.
 
 Copies of all eight pass on `e6b7528`, with no looser verdict. Five send checksums, one passes `--no-known-answers`, and two have the earlier changes. Nobody else has checked them, and they were not run on a commit that has the bugs.

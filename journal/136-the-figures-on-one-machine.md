@@ -13,7 +13,7 @@ For each seed, release 0.1 (`bc3ff6e`) played the first three workloads, and the
 `costly-parity`, `frontend-stalls` with `--client tailcut`, `uneven`; `rack-loss`, `rollout`, `overload`.
 
 At most 0.5% of the machine's time was stolen, and the generator's lag was at most 0.7 ms at p99.9. The 63 rows are in
-[one-machine-last.jsonl](136-one-machine-last.jsonl). They are rounded, and hold only some of the summary's fields:
+[one-machine-last.jsonl](data/136-one-machine-last.jsonl). They are rounded, and hold only some of the summary's fields:
 not the counts for each second, the time to refuse, or whether the rollout finished. `cbccf32`, which changes when the quarantine holds a trial, came afterwards.
 
 ## What we found
@@ -38,7 +38,7 @@ They had 10 cores where they had had 15, beside `overload`. Our guess is that se
 [release 0.1](079-the-first-rounds-figures.md) missed 0.45% and 0.32% on five cores, and had one such second in three runs on 16. But the code changed too, and inputs no longer repeat,
 so it might have been a regression.
 
-It was the cores. In turns on 16, seeds 138201 to 138203 ([rows](136-sixteen-cores.jsonl)), queries missed of 576,000 were:
+It was the cores. In turns on 16, seeds 138201 to 138203 ([rows](data/136-sixteen-cores.jsonl)), queries missed of 576,000 were:
 
 | | `4d51d4a`, whose images repeat | `cbccf32` |
 |---|---|---|
@@ -81,10 +81,10 @@ Every answer was checked, and no promise was broken. The machine had 32 AMD EPYC
 
 In `overload`, the surge's worst second had 8,811 answers (8,683 to 8,893; 8,400 are required), and the first second after it was normal.
 On `crowded` and `batches`, `auto` sends almost no parity and is no better than `resend`. In `uneven`'s two bad runs all misses but one were
-late answers, as in the floor's bad run, and its worst frontend missed 0.14% against a limit of 0.1%. Rows: [136-targets.jsonl](136-targets.jsonl).
+late answers, as in the floor's bad run, and its worst frontend missed 0.14% against a limit of 0.1%. Rows: [136-targets.jsonl](data/136-targets.jsonl).
 
 **It needs its cores.** Above, a fleet of up to 30 servers had 8 (5 for `fast-model`, 2 for `night`), and the rest 10 to 15. We first ran six fleets at once on 5 cores each,
-in turns with release 0.1's policy (`ad8deef`), and **every median missed its limit**, in all but `batches` and `crowded` mostly by late answers. Rows: [136-five-cores.jsonl](136-five-cores.jsonl).
+in turns with release 0.1's policy (`ad8deef`), and **every median missed its limit**, in all but `batches` and `crowded` mostly by late answers. Rows: [136-five-cores.jsonl](data/136-five-cores.jsonl).
 
 | on 5 cores | missed %, 0.1's policy | now (`b3d54e6`) | CPU us a query, 0.1's policy | now |
 |---|--:|--:|--:|--:|

@@ -10,9 +10,9 @@ runs were shortened. Every run that began is here, none was repeated, and none b
 
 | | seeds | a run | cores | rows |
 |---|---|--:|---|---|
-| `photos` | 137101 to 137105 | 20 s | 18 | [real-inference.jsonl](137-real-inference.jsonl) |
-| `slice` | 137201 to 137203 | 20 s | peers 18, tailcut 9, side by side | [peers.jsonl](137-peers.jsonl) |
-| `lean` on 20, 24 and 30 | 137301 to 137303 | 15 s | the same | [servers-real.jsonl](137-servers-real.jsonl) |
+| `photos` | 137101 to 137105 | 20 s | 18 | [real-inference.jsonl](data/137-real-inference.jsonl) |
+| `slice` | 137201 to 137203 | 20 s | peers 18, tailcut 9, side by side | [peers.jsonl](data/137-peers.jsonl) |
+| `lean` on 20, 24 and 30 | 137301 to 137303 | 15 s | the same | [servers-real.jsonl](data/137-servers-real.jsonl) |
 
 On `slice`, Envoy with hedging missed 0.21%, Ray 0.35% and `auto` 0.0010%. Time ran out on `lean`: Envoy had the first two seeds, and Ray the first, and the second on 20 servers.
 
@@ -50,7 +50,7 @@ server CPU a query, which agrees with the median. During `resend`'s 0.37% we saw
 
 ## What release 0.1 did beside the peers
 `slice.toml` for its full 60 s at `4d9aa23`, with images that repeated. Seeds 4101 to 4103, with Envoy on 16 cores, Ray on 22 and `auto` on 10
-([rows](137-peers-release-0.1.jsonl)). The two plainer settings of Envoy were not run again.
+([rows](data/137-peers-release-0.1.jsonl)). The two plainer settings of Envoy were not run again.
 
 | | missed % | good % | p50 ms | p99.9 ms | work |
 |---|--:|--:|--:|--:|--:|

@@ -55,7 +55,7 @@ and the kernel has over 40%. At 600 queries a second every wake-up finds cold ca
 Causes were added to the count of requests after that measurement.
 
 ## No workload is worse
-Missed %, simulated over seeds 901-909, and on real processes in turns with `b62e2ee` on shared machines (seeds 2310-2312, one machine for each; [every run](142-beside-0.2.jsonl)).
+Missed %, simulated over seeds 901-909, and on real processes in turns with `b62e2ee` on shared machines (seeds 2310-2312, one machine for each; [every run](data/142-beside-0.2.jsonl)).
 
 | | simulated, before | now | real, before | now |
 |---|--:|--:|---|---|

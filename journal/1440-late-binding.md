@@ -1,5 +1,7 @@
 # 1440. Late binding on CPUs
 
+*Reserving a lane for each job was replaced by [3750](3750-one-scheduler.md).*
+
 ## The problem
 A trace of the real job on a quiet Zen 3 showed where [1380](1380-real-cores.md)'s misses came from. A query was bound to a server's queue as it arrived.
 If that server's job ran long, the query was turned away after 30 to 40 ms. Its smaller job then tried up to ten servers in turn, and each said no.

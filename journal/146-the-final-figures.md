@@ -9,9 +9,9 @@ The checker found no violation. The rows are rounded, and hold only some of the 
 
 | | commit | seeds | cores | rows |
 |---|---|---|---|---|
-| Envoy and Ray, side by side | `8bc39cb` | 146101 to 146103 | 14 and 18 | [`lean`](../benchmarks/results/servers-real.jsonl), [`slice`](../benchmarks/results/peers.jsonl) |
-| tailcut, three fleets at a time | `25695a2` and `b62e2ee` | 146201 to 146203 | 10 each | [most](../benchmarks/results/one-machine.jsonl), [the chart's](../benchmarks/results/servers-real.jsonl) |
-| 60 servers, two at a time | `25695a2` | the same | 16 each | [rows](../benchmarks/results/sixteen-cores.jsonl) |
+| Envoy and Ray, side by side | `8bc39cb` | 146101 to 146103 | 14 and 18 | [`lean`](data/146-servers-real.jsonl), [`slice`](data/146-peers.jsonl) |
+| tailcut, three fleets at a time | `25695a2` and `b62e2ee` | 146201 to 146203 | 10 each | [most](data/146-one-machine.jsonl), [the chart's](data/146-servers-real.jsonl) |
+| 60 servers, two at a time | `25695a2` | the same | 16 each | [rows](data/146-sixteen-cores.jsonl) |
 
 For each seed, release 0.2 played nine workloads and then `25695a2` played the same nine, in the same order. The host took up to 2% of tailcut's time, and up to 6% of the peers'.
 One change to the code came afterwards: `f7448d4` dates the requests that waited through a frontend's pause.

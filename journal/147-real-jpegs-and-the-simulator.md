@@ -4,7 +4,7 @@ These are the figures that [146](146-the-final-figures.md) left out. No run had 
 
 ## `uploads`: missed
 It was to miss 0.03%, and a third of what `resend` does. EfficientNet-Lite2 really runs on 20 one-core servers of a quiet 32-core Xeon, at `f7448d4`, and 2,000 photos repeat.
-Runs were in turns ([rows](../benchmarks/results/uploads.jsonl)).
+Runs were in turns ([rows](data/147-uploads.jsonl)).
 
 | | seed | `auto`, missed % | good % | rebuilt % | `resend`, missed % |
 |---|--:|--:|--:|--:|--:|
@@ -32,11 +32,11 @@ We read the first eight. Two are servers that run batches, where `auto` acts as 
 the queries, and `hedge` has no such bound. Two are servers over 75% busy with no quick smaller job, where redundancy probably crowds out queries, and the last we cannot place. [142](142-a-smaller-core.md#two-figures-that-are-missed) has what was tried.
 
 ## Kestrel, simulated
-Seeds 14701 to 14703, at `f4f3208` ([rows](../benchmarks/results/full-size-simulated.jsonl)). `kestrel-busy` misses 0.0004% (0.0002 to 0.0006), which meets its 0.001%.
+Seeds 14701 to 14703, at `f4f3208` ([rows](data/147-full-size-simulated.jsonl)). `kestrel-busy` misses 0.0004% (0.0002 to 0.0006), which meets its 0.001%.
 Over seeds 14721 to 14750, `night` misses 26 queries and `replicate` 19, of 641,000. That is within chance, and so is the difference on real processes.
 
 ## Beside older commits
-`slice` for 30 s on 12 cores of the Xeon, while other work ran on the rest. The four took turns on seeds 14741 to 14743 ([rows](../benchmarks/results/releases.jsonl)).
+`slice` for 30 s on 12 cores of the Xeon, while other work ran on the rest. The four took turns on seeds 14741 to 14743 ([rows](data/147-releases.jsonl)).
 
 | | missed % | good % | rebuilt % | CPU us a query in frontends and servers |
 |---|---|--:|--:|---|

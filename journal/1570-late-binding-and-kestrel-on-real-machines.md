@@ -8,7 +8,7 @@ Seeds 15701 to 15703, each on this release and then on 0.3. If the fleet is over
 
 **B. What does `kestrel` miss?** Release 0.3 had missed 2.4% to 3.4%, the goal is 0.1%, and the [simulator](1500-gray-servers.md) predicts about 1.4%. Seeds 21871 to 21873, in the same turns.
 
-[1731](1731-kestrel-before-workers.md) has the tables, and [these rows](1731-kestrel.jsonl) all 16 runs. None had a violation, a broken connection or a crash. Figures are missed %.
+[1731](1731-kestrel-before-workers.md) has the tables, and [these rows](data/1731-kestrel.jsonl) all 16 runs. None had a violation, a broken connection or a crash. Figures are missed %.
 
 ## A: the first run found a defect
 It ran `b0340ba8` on quick machines, where the bare runtime took 11 to 19 ms, and 14.5 at the median. A job took 18.6 ms of CPU under load, so the fleet was about 65% busy.

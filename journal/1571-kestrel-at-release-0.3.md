@@ -25,7 +25,7 @@ CPU time to its neighbours. With no faults at all, 1% of the queries were missed
 answered by a reconstruction. Every answer was checked. None broke a promise, every query got a response, and no process crashed. Up to three fifths of this release's misses
 were responses that came late, and not refusals in time.
 
-All runs are of `d8c89ed`, but those of release 0.1 (`bc3ff6e`) and 0.2 (`b62e2ee`). [1571-kestrel.jsonl](1571-kestrel.jsonl) has their rows.
+All runs are of `d8c89ed`, but those of release 0.1 (`bc3ff6e`) and 0.2 (`b62e2ee`). [1571-kestrel.jsonl](data/1571-kestrel.jsonl) has their rows.
 The journal has [the trials that came before](168-kestrel-again.md), and [the series of release 0.2](128-the-last-series.md#every-run), in which `kestrel` missed 0.05% on quieter machines.
 
 In the tables below, "stolen" is the most CPU time that a machine with clients on it lost to its neighbours. The [causes](../docs/monitoring.md#what-is-wrong-and-what-to-do) are those with

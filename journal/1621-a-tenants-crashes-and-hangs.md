@@ -1,6 +1,6 @@
 # 1621. A tenant's crashes and hangs
 
-*Partly replaced by [1800](1800-a-starved-worker-stalled-every-fork.md).*
+*Partly replaced by [1800](bugs/1800-a-starved-worker-stalled-every-fork.md).*
 
 **The problem.** With [workers](1620-worker-processes.md) a hang ends no server, but it holds a lane for a second. A flood of different inputs is never quarantined, and could hold all lanes.
 

@@ -1,7 +1,7 @@
 # Release 0.3 on real machines
 
 [Entry 1571](1571-kestrel-at-release-0.3.md) has the final series, at `d8c89ed`. This is what came before it and what we learned from it.
-[168-real-machines.jsonl](168-real-machines.jsonl) has the rows of the trials. Figures are missed %, on real machines unless they say otherwise.
+[168-real-machines.jsonl](data/168-real-machines.jsonl) has the rows of the trials. Figures are missed %, on real machines unless they say otherwise.
 
 **Problem.** The first runs at full size, at `6dea871`, were far worse than one machine had led us to expect. Three to five frontend machines lost 5% to 16% of their CPU time.
 
@@ -70,7 +70,7 @@ So that machine's network stood still, which here is one thread of a tunnel. We 
 
 ## The proxies in turns with release 0.2
 To tell a regression from noise we then played a fifth of `kestrel-everything-stalls` for 25 s, with 6 machines for the racks, 6 for the frontends and 5 for the proxies, of 4 cores each.
-The order was fixed beforehand, and there were no violations ([rows](168-proxies-in-turns.jsonl)). Missed %, with the most CPU time that a frontend's or a proxy's machine lost.
+The order was fixed beforehand, and there were no violations ([rows](data/168-proxies-in-turns.jsonl)). Missed %, with the most CPU time that a frontend's or a proxy's machine lost.
 
 | Seed | `b62e2ee` | `d8c89ed` |
 |---|--:|--:|

@@ -1,5 +1,7 @@
 # 1683. A canary that starves the old version
 
+*This way of judging a canary was replaced by [3200](3200-a-canary-is-judged-by-pausing-it.md).*
+
 ## The problem
 
 `test_a_canary_that_is_too_slow_for_its_clients_rolls_back` began to time out at a share of 0.5, with clients that hang up after 50 ms.

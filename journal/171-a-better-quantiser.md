@@ -39,7 +39,7 @@ The loop over members saves a tenth of a full group's time, so it stays. The che
 with no state, whose body reads nothing from outside, keeps rows apart. The `If` that chose between tuned and untuned weights is gone.
 
 ## Measured
-By `tailcut eval` on the 2,000 test photos, on three cores each of a busy AMD EPYC with VNNI. `benchmarks/results/real-photos.jsonl` has every size.
+By `tailcut eval` on the 2,000 test photos, on three cores each of a busy AMD EPYC with VNNI. `journal/data/106-real-photos.jsonl` has every size.
 
 | | Seeds | Alone | Its time | Four | Their tile | Their time |
 |---|---|---|---|---|---|---|

@@ -61,7 +61,7 @@ If each value of the parity output were one member's probability *less* another'
 That is on 2,000 training photos, each with its best discount. It would need a second decoder beside the first, for older bundles, so we did not build it.
 
 ## Measured
-By `tailcut eval` on the 2,000 test photos. These are all the runs of the final code, and `benchmarks/results/real-photos.jsonl` has every size.
+By `tailcut eval` on the 2,000 test photos. These are all the runs of the final code, and `journal/data/106-real-photos.jsonl` has every size.
 
 | | Seeds | Cores, minutes | Four | Their tile | Their time | Alone, within 0.55 |
 |---|---|---|---|---|---|---|

@@ -11,7 +11,7 @@ If the fleet is over 95% busy, one more pair runs at 80% busy with a deadline of
 
 Both use the same machines: one for etcd and the checker, 30 of 6 cores for racks, and 15 of 8 for frontends. Pairs of A and B alternate. A series stops at its first failure, and every run is reported.
 
-[1842](1842-kestrel-with-six-cores-a-rack.md) has the tables, and [these rows](1842-kestrel.jsonl) all 12 runs that finished. None had a violation, a broken connection or a crash. Figures are missed %, and this release is `97fa0b09`.
+[1842](1842-kestrel-with-six-cores-a-rack.md) has the tables, and [these rows](data/1842-kestrel.jsonl) all 12 runs that finished. None had a violation, a broken connection or a crash. Figures are missed %, and this release is `97fa0b09`.
 The median frontend machine lost 14% to 24% of its CPU under `kestrel`, where the last set lost 3% to 10%. Release 0.3 missed about ten times what it did then, so compare only within this entry.
 
 ## B: workers cost 1.8 times the CPU, and nothing is quarantined

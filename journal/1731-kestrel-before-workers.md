@@ -4,7 +4,7 @@ This is the page as it stood after [1570](1570-late-binding-and-kestrel-on-real-
 
 Kestrel is a photo app that wants 99.9% of 120,000 queries a second answered within 60 ms. **On shared virtual machines, tailcut held that in one run of three.** With real photos it was far from its goal of 0.5% missed.
 
-Each run lasts 60 s after 5 s of warm-up, in turns with release 0.3 (`7f21f53`). Every answer was checked, and none broke a promise. [The rows](1731-kestrel.jsonl) have each machine's figures.
+Each run lasts 60 s after 5 s of warm-up, in turns with release 0.3 (`7f21f53`). Every answer was checked, and none broke a promise. [The rows](data/1731-kestrel.jsonl) have each machine's figures.
 
 Figures are percentages. **Missed** queries had no answer in time, and **good** ones had the model's own label in time. The **floor** is the misses that the clients' own pauses explain.
 **Stolen** is the CPU time that the median and the worst machine lost to neighbours.

@@ -4,7 +4,7 @@ This is the page as it stood after [1730](1730-workers-and-our-kernels-on-real-m
 
 Kestrel is a photo app that wants 99.9% of 120,000 queries a second answered within 60 ms. **On shared virtual machines that lost about a fifth of their CPU time, tailcut missed 8% to 19%.** It missed its goal of 0.5% for real photos too.
 
-Each run lasts 60 s after 5 s of warm-up. Release 0.4 (`97fa0b09`) ran in turns with 0.3 (`7f21f53`). Every answer was checked, and none broke a promise. [The rows](1842-kestrel.jsonl) have each machine's figures.
+Each run lasts 60 s after 5 s of warm-up. Release 0.4 (`97fa0b09`) ran in turns with 0.3 (`7f21f53`). Every answer was checked, and none broke a promise. [The rows](data/1842-kestrel.jsonl) have each machine's figures.
 
 Figures are percentages unless a unit is given. **Missed** queries had no answer in time, and **good** ones had the model's own label in time. The **floor** is the misses that the clients' own pauses explain.
 **Stolen** is the CPU time that the median and the worst machine lost to neighbours.

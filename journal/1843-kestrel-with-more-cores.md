@@ -16,7 +16,7 @@ Afterwards, one small machine has its power cut just after `deploy` has confirme
 After the series, B's fleet runs at 3,600 a second in three zones behind proxies: once with all well (seed 18434), and for 45 s with a zone paused for 15 s (18435).
 
 ## The results
-[benchmarks/kestrel.md](../benchmarks/kestrel.md) has the tables. All 14 runs ended, and none had a violation, a broken connection or a crash. They took 145 core-hours. Figures are missed %, and this release is `304df2e2`.
+[4701](4701-the-earlier-pages-for-many-machines.md#release-04-at-full-size) has the tables. All 14 runs ended, and none had a violation, a broken connection or a crash. They took 145 core-hours. Figures are missed %, and this release is `304df2e2`.
 
 **A.** This release missed 1.1, 0.68 and 0.85, and `7f21f53` 4.8, 2.3 and 1.8. That is a fifth to a half, so every goal is missed. The clients' floor alone was 0.20 to 0.44.
 Where a frontend's machine lost under a tenth of its CPU, both releases missed about 0.09. The whole gain is on machines that lost more.

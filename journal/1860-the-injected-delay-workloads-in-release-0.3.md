@@ -2,7 +2,7 @@
 
 BENCHMARKS.md led with these figures until the real job took their place. Most are of release 0.3 beside 0.2, and were not measured again. They stand here as they were written.
 
-![Queries missed against servers, by policy (simulated)](../docs/img/missed.svg)
+![Queries missed against servers, by policy (simulated)](data/1860-missed.svg)
 
 Every point is simulated, and none missed is drawn at 0.0001%. These are CPU servers, where a small parity query is quick.
 
@@ -55,13 +55,13 @@ No two inputs are alike. Every answer here and above was checked, and the checke
 - **A query takes a little more CPU than in release 0.2.** On `slice`, frontends and servers together spend 588 (580 to 698) us on one, against 579 (561 to 582).
   The other workloads range from 5% less to 19% more.
 
-Every run is published, [on 10 cores](../benchmarks/results/one-machine.jsonl) and [on 16](../benchmarks/results/sixteen-cores.jsonl), and [the journal](146-the-final-figures.md) says how they were made.
+Every run is published, [on 10 cores](data/146-one-machine.jsonl) and [on 16](data/146-sixteen-cores.jsonl), and [the journal](146-the-final-figures.md) says how they were made.
 
 ## Kestrel's size
 **On shared virtual machines that lost a fifth of their CPU time, tailcut was far from Kestrel's 0.1%.** Release 0.3, in turns with it, missed 7.5% to 25%.
 In these simulations a frontend costs no CPU, machines never pause, and a round trip is 0.2 ms, where the real one was 2 ms at best.
 
-| Three runs each | servers | [real](../benchmarks/kestrel.md): missed % | good % | rebuilt % | [simulated](../benchmarks/results/full-size-simulated.jsonl): missed % | good % | rebuilt % |
+| Three runs each | servers | [real](../benchmarks/kestrel.md): missed % | good % | rebuilt % | [simulated](data/147-full-size-simulated.jsonl): missed % | good % | rebuilt % |
 |---|--:|--:|--:|--:|--:|--:|--:|
 | `kestrel` | 750 | 9.9 (8.4 to 19) | 90.0 | 1.6 | 0.0007 (0.0006 to 0.0009) | 99.992 | 0.13 |
 | `kestrel-busy` | 425 | | | | 0.0004 (0.0002 to 0.0006) | 99.986 | 0.26 |
@@ -94,7 +94,7 @@ $run frontend-stalls --policies auto --options="--client tailcut"
 $run uploads --policies auto,resend --options="--bundle LITE2 --data PHOTOS --photos"    # scale it as its header says
 $run kestrel kestrel-busy kestrel-lean kestrel-uneven --policies auto --mode sim --jobs 3
 benchmarks/matrix.py table runs/mine.jsonl
-.venv/bin/python benchmarks/chart.py benchmarks/results/servers-simulated.jsonl --workload lean
+.venv/bin/python benchmarks/chart.py journal/data/1860-servers-simulated.jsonl --workload lean
 ```
 That takes about an hour and wants 16 free cores. For release 0.2, run `make previous` and add `--binary .venv/bin/tailcut-previous --commit b62e2ee`.
 [docs/benchmarking.md](../docs/benchmarking.md) says how the load and faults are made and what is checked, and [benchmarks/README.md](../benchmarks/README.md) which script makes which figure.

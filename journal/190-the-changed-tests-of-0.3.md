@@ -30,7 +30,7 @@ The audit kept its check, and [met the case in its first run](191-drills.md#what
 | Tests | Verdict |
 |---|---|
 | `quarantine.rs`'s tests of two servers, of trials and of `poison`; `a_suspect_runs_alone_and_one_at_a_time` | Withdrawn. `lab/sim/tests/strikes.rs` holds the two new promises for five minutes, for four harms, seven policies and four fleets, which is more than the old ones did. |
-| Sixteen copies at once, and `other_frontends_are_warned_before_the_client_can_retry_at_one` | Withdrawn, and [listed as not promised](../docs/trust.md#an-input-that-crashes-or-hangs-the-model). |
+| Sixteen copies at once, and `other_frontends_are_warned_before_the_client_can_retry_at_one` | Withdrawn, and [listed as not promised](../docs/bad-inputs.md#an-input-that-crashes-or-hangs-the-model). |
 | `test_trust.py`'s counts of two, now three or four | They follow the new rule, and are still exact where the old were. The allowance for a slow machine, one server for each 10 s, is looser than the doubling waits, but only after 20 s. |
 | `test_a_slow_backends_nan_needs_a_second` | Its first half lives on in `test_a_backend_that_gives_nan_for_everything_gets_no_input_blamed`. Its second, that a failure is remembered, was withdrawn. |
 | `spot_checks.rs` and `test_self_checks.py` for `crosscheck.rs` and the ejections | Stricter on a steady error, at 3% where 20% was spared, and on false alarms. A server that is wrong only off the probes is now reported and goes on serving, which the documents say. |

@@ -9,7 +9,7 @@ Those, and every test change up to `4adabc0`, were read apart from the work that
 
 | Test | What was lost |
 |---|---|
-| `gate.rs`, refusals in overload | `57ccdef` gave stale requests one round in twelve where they had one in eight, and `f320334` then halved the floor, from 4,000 to 2,000. The rule was [chosen on purpose](161-overload.md), and late refusals are [documented](../docs/api.md#overload). But the limit followed the code, and the share fell by only a third. The checks of answers and of recovery are unchanged. |
+| `gate.rs`, refusals in overload | `57ccdef` gave stale requests one round in twelve where they had one in eight, and `f320334` then halved the floor, from 4,000 to 2,000. The rule was [chosen on purpose](161-overload.md), and late refusals are [documented](../docs/limits.md#overload). But the limit followed the code, and the share fell by only a third. The checks of answers and of recovery are unchanged. |
 | The last sweep of `resets`, and of the four drills that share it | It is stricter in time, since it begins at 50 s. But an input has up to ten tries where it had one, so one that is refused now and then after the healing passes. It holds the promise as written. The failure behind it was also a real weakness, which `d935308` mended, so a single try could come back. |
 | `flipped_bit` | Three servers get a flip where four did. The largest and the smallest bit are kept, and each is checked as before. The old check was wrong, but it could have kept four and asked `status` to count the fourth. |
 | `advice.rs`, our own misses first | It now matches an ending that both remedies for a frontend share, so it no longer tells them apart. It is not a fault test. |

@@ -1,6 +1,6 @@
 # 3000. Each order is also written to the bundle store
 
-**The problem.** etcd can lose what it confirmed: a member votes with an old disk, or all of it is wiped. Release 0.5 had one other copy, in the memory of running nodes, and passed it on in reports. That left three known ways to lose data, and seven expected failures. [2464](2464-what-nodes-did-not-pass-on.md) argued that no fix exists, because a new node has only etcd's disk. It also has the bundle store.
+**The problem.** etcd can lose what it confirmed: a member votes with an old disk, or all of it is wiped. Release 0.5 had one other copy, in the memory of running nodes, and passed it on in reports. That left three known ways to lose data, and seven expected failures. [2464](bugs/2464-what-nodes-did-not-pass-on.md) argued that no fix exists, because a new node has only etcd's disk. It also has the bundle store.
 
 **The design.** A command commits to etcd, writes the model's whole state, signed, to the *ledger* in the bundle store, and then confirms. One routine, `Reconciler`, gives each place what only the other has. Commands run it before and after their work, and nodes run it if they may write to etcd. A node that may not lays the ledger over what it reads.
 
@@ -36,7 +36,7 @@ Only the chosen side of each was built, so the others have no figures.
 
 - **That it would shrink the code.** The estimate was 600 lines for 1,200. It took about 2,000 for 780. Wipes, moves of the bundle store, tokens, merges and the command `sync` were not in the estimate. What nodes and `deploy` do about a refilled store stays too, since a store in a folder has no ledger.
 - **That nodes' memories could go.** They are the only copy of a rollback that is not yet durable, and of a detached rollout's steps if the bundle store is read-only. A node keeps one order for each model, by the same rule as the ledger's.
-- [3001](3001-what-an-independent-check-of-the-ledger-found.md) has nine more.
+- [3001](bugs/3001-what-an-independent-check-of-the-ledger-found.md) has nine more.
 
 ## What is left
 

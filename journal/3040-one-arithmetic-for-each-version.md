@@ -1,5 +1,7 @@
 # 3040. One arithmetic for each version
 
+*The rule for which processors may serve a version was replaced by [4150](4150-the-same-code-on-every-server.md).*
+
 **The problem.** Servers were sorted into numeric classes by the names of their processors and libraries, and only one class could be compared closely. Each gap in that had been given a rule: a chosen kind of processor (2004, 2203), nudged inputs (2200, 2433), excuses in votes (2605) and a flag for saturation (2430). Three kinds of wrong answer were left. A lone server could be off on a model with a step, int8 scores changed when a model moved, and a quantised ResNet-18 from PyTorch changed 50 of 300 `exact` labels on AVX2.
 
 All of those rules guessed from a name what a server can simply show.

@@ -1,6 +1,6 @@
 # 3042. No sum saturates
 
-**The problem.** On AVX2 without VNNI, the runtime adds pairs of int8 products in 16 bits. [2430](2430-int8-on-every-processor.md) switched that off if the file had wide int8 initializers and the deploying machine did not saturate. PyTorch writes its weights as `Constant` nodes, which that missed.
+**The problem.** On AVX2 without VNNI, the runtime adds pairs of int8 products in 16 bits. [2430](bugs/2430-int8-on-every-processor.md) switched that off if the file had wide int8 initializers and the deploying machine did not saturate. PyTorch writes its weights as `Constant` nodes, which that missed.
 
 **The first plan** was to set the runtime's `session.x64quantprecision` always, since it acts on the optimised graph. [This script](3042-spellings.py) spells one product in 28 ways, and compares emulated AVX2 with VNNI.
 

@@ -1,6 +1,6 @@
 # 3121. A HEIC's and an AVIF's colours come from its planes
 
-**The problem** is in [2685](2685-three-limits-of-photos-and-training.md): libheif repeats each sample of an AVIF's halved colours, and Pillow interpolates them. On a real photo that is 0.3 grey levels on average and 18 at most. On patches of random colour, four pixels wide, it is 15 and 133. The pixels also depended on the machine's release of libheif, and on libheif at all, which kept us from using another decoder.
+**The problem** is in [2685](bugs/2685-three-limits-of-photos-and-training.md): libheif repeats each sample of an AVIF's halved colours, and Pillow interpolates them. On a real photo that is 0.3 grey levels on average and 18 at most. On patches of random colour, four pixels wide, it is 15 and 133. The pixels also depended on the machine's release of libheif, and on libheif at all, which kept us from using another decoder.
 
 ## Where to get the planes
 | Option | Result |

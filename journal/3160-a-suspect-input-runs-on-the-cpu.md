@@ -3,11 +3,11 @@
 **The problem.** Blame for a backend's crash had the most bugs of any mechanism: 87 in this journal, 34 of them in release 0.5, and three rows among the known issues. A backend dies with many jobs in it, and nobody can tell which was at fault. The penalty for a wrong guess was a refusal, so every finding added a rule to make the guess better:
 
 - four grades of blame and two lengths of quarantine ([1640](1640-quarantine-on-reports.md));
-- controls, each sent alone, and 64 probes after an error ([2230](2230-an-error-counts-only-beside-a-control.md));
-- excuses for inputs that had just been answered ([2602](2602-a-pause-quarantined-good-inputs.md));
-- tenants that were confined to a part of the fleet ([461](461-an-ordinary-fault-starved-a-tenant.md)).
+- controls, each sent alone, and 64 probes after an error ([2230](bugs/2230-an-error-counts-only-beside-a-control.md));
+- excuses for inputs that had just been answered ([2602](bugs/2602-a-pause-quarantined-good-inputs.md));
+- tenants that were confined to a part of the fleet ([461](bugs/461-an-ordinary-fault-starved-a-tenant.md)).
 
-[2431](2431-a-crashed-backend-was-an-outage.md) ended on why that could not work. An input may harm four backends at most, so after three or four failures it must be refused, and one that met those by chance looks the same. The same entry had the way out, and turned it down: "We did not let the CPU answer a quarantined input."
+[2431](bugs/2431-a-crashed-backend-was-an-outage.md) ended on why that could not work. An input may harm four backends at most, so after three or four failures it must be refused, and one that met those by chance looks the same. The same entry had the way out, and turned it down: "We did not let the CPU answer a quarantined input."
 
 **The decision.** Make the wrong guess free. By default a server's CPU computes every answer anyway, to compare it. So a server finishes a failed job on its CPU and flags it, and one flag keeps that input off every backend for five minutes. Only a worker's crash, which names its input, leads to a quarantine.
 

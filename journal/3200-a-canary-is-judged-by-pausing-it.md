@@ -2,7 +2,7 @@
 
 ## The problem
 
-A canary that fills the servers or crashes backends harms the old version too, so comparing the two shows nothing. Release 0.5 guessed at the cause. It asked the old version each request that the canary had missed, compared their jobs' times, and worked out whether the canary had been in each lost backend more often than by chance. That was 1,059 lines and 22 of the journal's bugs. It still rolled back a sound version when all servers slowed down ([2641](2641-a-sound-canary-on-servers-that-slow-down.md)), and promoted one that crashed backends while it always had a job in them ([2620](2620-a-canary-outlived-its-crashes.md)).
+A canary that fills the servers or crashes backends harms the old version too, so comparing the two shows nothing. Release 0.5 guessed at the cause. It asked the old version each request that the canary had missed, compared their jobs' times, and worked out whether the canary had been in each lost backend more often than by chance. That was 1,059 lines and 22 of the journal's bugs. It still rolled back a sound version when all servers slowed down ([2641](bugs/2641-a-sound-canary-on-servers-that-slow-down.md)), and promoted one that crashed backends while it always had a job in them ([2620](bugs/2620-a-canary-outlived-its-crashes.md)).
 
 ## The design
 

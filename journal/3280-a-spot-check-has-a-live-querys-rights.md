@@ -1,6 +1,6 @@
 # 3280. A spot check has a live query's rights
 
-**Problem.** A check of a slow model had background priority, so it expired behind a background job of over a second. Three thresholds counted how far checks were behind, and beside such jobs only one job in 1,000 was sure to be checked ([2627](2627-checks-beside-long-background-jobs.md)).
+**Problem.** A check of a slow model had background priority, so it expired behind a background job of over a second. Three thresholds counted how far checks were behind, and beside such jobs only one job in 1,000 was sure to be checked ([2627](bugs/2627-checks-beside-long-background-jobs.md)).
 
 **Decision.** A check is *patient* at first, as a slow model's query is: it stops background work, and gives way to live queries. If it is dropped it is sent again within ten jobs as a live one, and the next check is not put off for that. It goes to a server where it stops no job, or else the youngest. The count and its thresholds are gone. As before, it does not take a quicker model's last lane, and for a model of under 5 ms it is live at once, unless it would stop a job.
 

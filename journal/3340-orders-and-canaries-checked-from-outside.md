@@ -33,7 +33,7 @@ Random runs gave one to three valid orders on two models, sometimes killed a com
 
 The last row had 49 old disks, 29 wipes, 14 restores, 44 replacements of all nodes, 25 killed commands and 21 that raced. Two fleets were plain, two secured, one on S3 (moto), and one mixed. It used the corrected recipe for a restore.
 
-[3001](3001-what-an-independent-check-of-the-ledger-found.md) has the nine faults. Four were one mistake: **an old disk was taken for a restore.** Plain wipes and old disks never lost an order. Reading the code suggested most of the faults, but the worst, a disk from just after a restore, was dismissed on reading as needing several restarts. The first random run then hit it.
+[3001](bugs/3001-what-an-independent-check-of-the-ledger-found.md) has the nine faults. Four were one mistake: **an old disk was taken for a restore.** Plain wipes and old disks never lost an order. Reading the code suggested most of the faults, but the worst, a disk from just after a restore, was dismissed on reading as needing several restarts. The first random run then hit it.
 
 Scripted cases, which held:
 - Five commands were killed at each of their calls to S3, 85 times in all, and etcd then lost its data. For `deploy` that was its first 39 calls.

@@ -1,6 +1,6 @@
 # 3540. A HEIC is read twice, and only where it is kept
 
-**The problem.** Each tile was decoded three times: twice to find damage ([2134](2134-heics-as-cameras-write-them.md)), and once for its pixels. [3121](3121-colours-from-planes.md) then added a plain conversion of 16-bit copies, for 1.19 times release 0.5's CPU. The goal was 0.2.
+**The problem.** Each tile was decoded three times: twice to find damage ([2134](bugs/2134-heics-as-cameras-write-them.md)), and once for its pixels. [3121](3121-colours-from-planes.md) then added a plain conversion of 16-bit copies, for 1.19 times release 0.5's CPU. The goal was 0.2.
 
 **The limit.** libde265 is 81% of what is left after one decoding of the kept tiles, so with this library the least is about 0.24.
 

@@ -1,5 +1,7 @@
 # 3700. One processor for each version
 
+*The list of operators that two kinds of processor may share was replaced by [4150](4150-the-same-code-on-every-server.md).*
+
 **The problem.** A smooth model that is steep only away from the probes gave exact answers 5.5e-3 apart on two processors, and could get a sound machine fenced. [3581](3581-a-model-that-is-steep-elsewhere.md) shows that no check at a load can end that. Models with steps had the same hole behind a gate that no probe opens, since their trace then shows nothing.
 
 **The rule.** A server offers a version only if it does the same sums in the same order as the version's other servers. It has their vectors, or computes as if it had, or runs a graph in which the width changes no sum. The known answers still find faulty machines.

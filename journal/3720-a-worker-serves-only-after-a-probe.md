@@ -1,6 +1,6 @@
 # 3720. A worker serves only after a probe
 
-**The problem.** A fault in one worker gave a wrong answer 17 s later, where 4 are promised ([2902](2902-a-wrong-worker-was-found-late.md)).
+**The problem.** A fault in one worker gave a wrong answer 17 s later, where 4 are promised ([2902](bugs/2902-a-wrong-worker-was-found-late.md)).
 
 **Wrong guess.** That the probe was starved on a full machine. With eight busy loops on four cores, nine trials with a flipped bit gave their last wrong answer within 2.9 s.
 But two of them gave none in 25 s, and one gave its first after 1.3 s. Those workers were wrong, and had no job.

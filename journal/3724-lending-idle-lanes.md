@@ -1,7 +1,7 @@
 # 3724. Lending idle lanes to one job
 
 **The problem.** ViT-B in int8 takes 48 ms or more on one core, so it cannot meet 60 ms while other lanes stand idle. `--inference-threads` fixes the width at the start, and costs a copy of the model for each lane.
-**This is a design and [a prototype](3724-lending.patch). Nothing of it is in the product.**
+**This is a design and [a prototype](3724-lending.patch). [4100](4100-one-job-on-several-lanes.md) has what was built.**
 
 ## The server's half, which the prototype has
 

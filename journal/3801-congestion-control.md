@@ -1,5 +1,7 @@
 # 3801. Links keep the machine's congestion control
 
+*Keeping the machine's congestion control was replaced by [4052](4052-packet-loss.md).*
+
 **Problem.** Links took the machine's congestion control, which on our test machines is BBR. The load generator had already found that BBR holds back one upload in 700 for 60 ms.
 [1380](1380-real-cores.md) saw no such thing on our links, but in 3,300 queries on loopback.
 

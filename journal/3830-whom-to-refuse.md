@@ -54,4 +54,4 @@ Servers of 0.5 know priorities too. Exact answers are then 0.96, 0.94 and 0.97 o
 Many equal tenants on a fleet that already misses 1% miss about half as many again. A small tenant still shares the misses of a fleet that is only just full.
 
 Each frontend decides alone, and only for queries in its backlog. So `--tenant-share` stays: it is a limit that also holds for accelerators, for long jobs and for memory.
-Its refusal of a request's last model ([2710](2710-a-share-refuses-the-last-of-several-models.md)) had a cause of its own. The models of one request now count as one request, by the id that their rows already share.
+Its refusal of a request's last model ([2710](bugs/2710-a-share-refuses-the-last-of-several-models.md)) had a cause of its own. The models of one request now count as one request, by the id that their rows already share.

@@ -1,12 +1,14 @@
 # The journal
 
-Each entry has a problem, what was tried, the numbers, and what we guessed wrong. One that a later entry replaced says so here and at its top.
-The rows and scripts beside an entry have its number. An entry describes its own commit, and [the manual](../README.md#read-on) describes today's.
+The journal says why tailcut is built as it is. Each entry has a problem, what was tried, the numbers, and what we guessed wrong. If a later entry replaced it, this index and the entry's first line say so.
+
+An entry's scripts and patches are beside it, and its rows are in [`data/`](data), all under its number. An entry describes its own commit, and [the manual](../README.md#read-on) describes today's.
+
 An *independent* check or review was made by a model that wrote none of the code in question. No person outside the project has reviewed it.
 
 ## The main design decisions
 
-If you read only three, take 1, 72 and 3750.
+Begin with [the lessons](LESSONS.md), which fit on a page. If you read only three entries, take [1](001-the-main-job.md), [72](072-one-rule-for-redundancy.md) and [3750](3750-one-scheduler.md).
 
 | Decision | Entries |
 |---|---|
@@ -15,9 +17,11 @@ If you read only three, take 1, 72 and 3750.
 | A query that has no room gets a smaller job in its place | [141](141-a-smaller-job-in-its-place.md) |
 | A job is sent ahead to a short queue, and no lane is reserved | [1440](1440-late-binding.md), [3420](3420-sending-ahead.md), [3750](3750-one-scheduler.md) |
 | A small JPEG travels as a file, and is decoded in the lane | [3800](3800-files-to-lanes.md) |
+| A job that one core would make late runs on several | [4100](4100-one-job-on-several-lanes.md) |
 | Stalls are noticed from traffic, and slow servers are avoided | [21](021-noticing-stalls.md), [1500](1500-gray-servers.md) |
 | Traffic stays in its zone | [1502](1502-zones.md) |
 | A proxy collects a failed frontend's outputs by receipt | [100](100-receipts.md) |
+| A proxy has one link to each frontend, and leaves a starved one | [4050](4050-leaving-a-starved-frontend.md), [4051](4051-one-link.md) |
 | In overload, the newest requests are served first | [161](161-overload.md) |
 | Memory is reserved before it is promised | [1260](1260-memory-is-reserved-before-it-is-promised.md) |
 | Nodes exchange frames on TCP, and not gRPC | [6](006-frames-not-grpc.md) |
@@ -32,430 +36,32 @@ If you read only three, take 1, 72 and 3750.
 | A canary is judged by pausing it | [3200](3200-a-canary-is-judged-by-pausing-it.md) |
 | A large fleet is divided into cells | [1520](1520-ten-thousand-nodes.md) |
 | A server checks itself, and a machine that stays wrong is fenced | [150](150-a-server-judges-itself.md), [1220](1220-known-answers.md), [1200](1200-fences-in-place-of-verdicts.md) |
-| Each version has one arithmetic | [3040](3040-one-arithmetic-for-each-version.md), [3700](3700-one-processor-for-each-version.md) |
+| Each version has one arithmetic | [3040](3040-one-arithmetic-for-each-version.md), [3700](3700-one-processor-for-each-version.md), [4150](4150-the-same-code-on-every-server.md) |
 | An input that may have crashed a backend runs on the CPU | [3160](3160-a-suspect-input-runs-on-the-cpu.md) |
 | Models run in worker processes, and only a reported crash counts against an input | [1620](1620-worker-processes.md), [1640](1640-quarantine-on-reports.md) |
-| Convolutions run on our own kernels, with the runtime's bits | [1600](1600-kernels-of-our-own.md) |
+| Convolutions and transformers run on our own kernels, with the runtime's bits | [1600](1600-kernels-of-our-own.md), [3460](3460-mobile-networks-in-int8.md), [3890](3890-the-form-of-a-transformer-in-int8.md) |
+| A fleet is sized by timing the model and simulating the rest | [4300](4300-tuning.md) |
 | The simulator runs the real core, and the checker trusts only clients | [24](024-the-simulator.md), [9](009-a-checker-that-trusts-only-clients.md) |
 
-The rest of this index lists every entry: first [the latest](#the-latest-entries), then design and measurement by topic, and last [the bugs](#bugs-lost-data).
+The rest of this index lists the entries on design and measurement: first [the latest](#the-latest-entries), and then by topic. [The bugs](bugs/README.md) have a folder of their own.
 
 ## The latest entries
-Entries from 1800 go here, in order.
+New entries go here, in order.
 
-- [1800](1800-a-starved-worker-stalled-every-fork.md) A starved worker stalled every fork
-- [1801](1801-what-workers-cost-a-quick-model.md) What workers cost a quick model
-- [1802](1802-loads-give-way-and-take-no-turns.md) Loads give way, and take no turns
-- [1820](1820-five-tests-that-failed-at-times.md) Five tests that failed at times
-- [1821](1821-jobs-under-way-count-like-reports.md) Jobs under way count like reports
-- [1830](1830-copies-cover-each-other.md) Copies cover each other
-- [1831](1831-the-last-lane-stays-open.md) The last lane stays open *(taken back, and restored by 2154)*
-- [1840](1840-a-cancelled-read-crashed-etcd.md) A cancelled read crashed etcd
-- [1841](1841-why-traffic-left-its-zone.md) Why traffic left its zone
-- [1842](1842-kestrel-with-six-cores-a-rack.md) Kestrel at full size, with six cores a rack
-- [1843](1843-kestrel-with-more-cores.md) Kestrel at full size, with more cores for the racks
-- [1844](1844-twenty-rollouts-in-etcds-quota.md) Twenty rollouts in etcd's quota
-- [1860](1860-the-injected-delay-workloads-in-release-0.3.md) The injected-delay workloads in release 0.3
-- [1861](1861-the-real-job-in-release-0.4.md) The real job in release 0.4
-- [1880](1880-a-manual-of-tasks.md) A manual of tasks
-- [1890](1890-the-audit-with-workers.md) The whole audit, with worker processes
-- [1891](1891-tests-that-share-cores-fairly.md) Tests that share cores fairly
-- [1910](1910-the-promises-checked-before-release.md) The promises, checked before release 0.4
-- [1920](1920-what-a-frontend-spends.md) What a frontend spends
-- [1921](1921-a-large-upload-by-grpc.md) A large upload by gRPC
-- [1922](1922-circles-copies-and-names.md) Circles, copies and names
-- [2000](2000-version-forgotten-under-its-queries.md) A version was forgotten while its queries waited
-- [2001](2001-servers-that-differed-served-on.md) Servers that were known to differ served on
-- [2002](2002-evidence-died-with-its-frontend.md) Evidence against a server died with its frontend
-- [2003](2003-spot-checks-were-too-few.md) Spot checks were too few, and fell in step with the traffic
-- [2004](2004-two-kinds-of-processor-both-said-exact.md) Two kinds of processor both said `exact`
-- [2005](2005-a-proxy-took-a-harmful-request-to-the-last-backend.md) A proxy took a harmful request to the last backend
-- [2006](2006-a-confined-tenant-was-left-no-server.md) A confined tenant was left no server
-- [2007](2007-an-address-kept-its-old-machines-fences.md) An address kept its old machine's fences
-- [2008](2008-any-node-could-fence-or-lift.md) Any node could fence a server, and any frontend could lift that
-- [2009](2009-confidence-vouched-for-steered-answers.md) `min_confidence` vouched for steered answers
-- [2031](2031-inputs-were-misaligned.md) Inputs were misaligned
-- [2032](2032-workers-repeated-their-draws.md) Workers repeated each other's draws
-- [2033](2033-backend-answers-left-uncompared.md) A backend's answers left uncompared
-- [2034](2034-serving-workers-were-never-probed.md) Workers that serve were never probed
-- [2035](2035-a-second-deploy-dropped-known-answers.md) A second deploy dropped the known answers
-- [2037](2037-a-machines-fault-blamed-an-input.md) A machine's fault was blamed on an input
-- [2038](2038-zombies.md) Crashes left zombies
-- [2039](2039-an-upgraded-runtime-stranded-servers.md) An upgraded runtime stranded its servers
-- [2040](2040-a-limit-on-processes.md) A limit on processes aborted a server
-- [2041](2041-loads-into-a-backend.md) Three faults in loading into a backend
-- [2042](2042-a-backends-status-misled.md) A backend's status did not say whether it had died
-- [2043](2043-hanging-inputs-of-one-tenant.md) Hanging inputs held every lane, and their debt had no end
-- [2044](2044-a-query-waited-behind-background-jobs.md) A query waited behind background jobs
-- [2045](2045-an-idle-server-reported-old-load.md) An idle server reported its old load
-- [2046](2046-shares-and-background-work.md) A tenant's share and its background work
-- [2047](2047-background-work-took-a-backends-last-lane.md) Background work took a backend's last lane
-- [2048](2048-models-under-a-memory-limit.md) Models under a memory limit
-- [2049](2049-a-dead-model-in-a-living-triton.md) A dead model in a living Triton
-- [2050](2050-starving-loads.md) A rollback's load starved
-- [2051](2051-servers-that-ended.md) Frozen servers that ended
-- [2060](2060-a-flipped-bit-in-the-store-was-believed.md) A flipped bit in the store was believed
-- [2061](2061-a-second-start-lost-its-plan.md) A second start lost its plan
-- [2062](2062-going-back-waited-for-lost-nodes.md) Going back waited for lost nodes
-- [2063](2063-a-frontend-served-what-it-knew-was-withdrawn.md) A frontend served what it knew was withdrawn
-- [2064](2064-a-restore-left-classify-with-a-later-model.md) A restore left `/classify` with a later model
-- [2065](2065-short-and-replaced-admin-tokens.md) Short and replaced admin tokens
-- [2066](2066-idle-servers-woke-their-frontends.md) Idle servers woke their frontends
-- [2067](2067-a-quorum-stands-in-for-the-store.md) A quorum stands in for the store
-- [2068](2068-an-expired-certificate-replaced-a-good-one.md) An expired certificate replaced a good one
-- [2069](2069-moves-left-a-model-with-no-server.md) Moves left a model with no server
-- [2070](2070-undeploy-refused-queries-under-way.md) `undeploy` refused queries under way
-- [2071](2071-s3s-errors-filled-etcd.md) S3's errors filled etcd
-- [2072](2072-returning-servers-evicted-the-rest.md) Returning servers evicted the rest
-- [2073](2073-a-restored-folder-named-dead-servers.md) A restored folder named dead servers
-- [2074](2074-one-name-meant-two-bundles.md) One name meant two bundles
-- [2075](2075-status-passed-a-fleet-that-refused.md) `status --check` passed a fleet that refused every query
-- [2076](2076-nothing-noticed-an-etcd-with-no-roles.md) Nothing noticed an etcd with no roles
-- [2077](2077-a-store-that-went-back-unasked.md) A store that went back unasked
-- [2078](2078-compose-brought-back-an-undeployed-model.md) Compose brought back an undeployed model
-- [2079](2079-outages-raised-no-alert.md) Outages raised no alert
-- [2080](2080-the-charts-limit-probe-and-test.md) The chart's limit, probe and test
-- [2081](2081-a-wipe-emptied-the-cells.md) A wipe emptied the cells
-- [2082](2082-a-secured-rollout-stopped-with-its-command.md) A secured rollout stopped with its command
-- [2083](2083-a-node-can-report-another-as-ended.md) A node can report another as ended
-- [2084](2084-a-reconnected-frontend-refused-with-seconds-left.md) A reconnected frontend refused with seconds left
-- [2090](2090-a-decoders-death-was-blamed-on-the-photo.md) A decoder's death was blamed on the photo
-- [2091](2091-tag-emptied-a-users-file.md) `tag` emptied a user's file
-- [2092](2092-tag-recorded-passing-faults-for-good.md) `tag` recorded passing faults for good
-- [2093](2093-tag-kept-another-photos-labels.md) `tag` kept another photo's labels
-- [2094](2094-the-audit-log-lost-tore-and-doubled-lines.md) The audit log lost, tore and doubled lines
-- [2095](2095-a-forms-models-was-ignored.md) A form's `models` was ignored
-- [2096](2096-digests-that-went-unchecked.md) Digests that went unchecked
-- [2097](2097-memory-was-counted-by-a-guess.md) Memory was counted by a guess
-- [2098](2098-background-photos-waited-behind-another-tenants.md) Background photos waited behind another tenant's
-- [2099](2099-one-models-refusal-refused-the-others.md) One model's refusal refused the others
-- [2100](2100-refused-rows-were-counted-as-answered.md) Refused rows were counted as answered
-- [2101](2101-a-proxy-said-to-retry-an-unknown-name.md) A proxy said to retry an unknown name
-- [2102](2102-the-tap-hid-a-dead-server.md) The tap hid a dead server
-- [2103](2103-queries-waited-behind-an-upload.md) Queries waited behind an upload
-- [2104](2104-health-calls-had-a-querys-deadline.md) Calls for health had a query's deadline
-- [2105](2105-compressed-requests-were-refused-early.md) Compressed requests were refused with seconds left
-- [2106](2106-grpc-targets-with-escapes-were-reset.md) gRPC targets with escapes were reset
-- [2107](2107-strangers-heard-names-and-a-tenant-took-every-connection.md) Strangers heard names, and a tenant took every connection
-- [2108](2108-revoking-a-token.md) Revoking a token stopped frontends, and spared an upload
-- [2109](2109-a-door-listened-while-cold.md) A door listened while it was cold
-- [2110](2110-late-refusals-in-overload.md) Late refusals in overload
-- [2111](2111-slow-readers-a-full-network-and-a-silent-close.md) Slow readers, a full network, and a proxy that closed with no response
-- [2120](2120-what-an-output-means.md) An output's meaning was guessed
-- [2121](2121-misread-recipes.md) Recipes were misread or guessed
-- [2122](2122-labels-that-are-numbers.md) Labels that are numbers were read backwards
-- [2123](2123-several-softmaxes.md) int8 halved the scores of two softmaxes
-- [2124](2124-whole-jpegs-by-default.md) New bundles decode JPEGs whole
-- [2125](2125-confidence-for-uneven-classes.md) Confidence was off for uneven classes
-- [2126](2126-another-runs-checkpoint.md) Training deleted another run's checkpoint
-- [2127](2127-parts-of-a-data-set.md) `eval` read the training images too
-- [2128](2128-encoders-that-would-not-export.md) CLIP's encoder could not be exported
-- [2129](2129-what-the-python-client-sends.md) The Python client changed, limited and did not protect what it sent
-- [2130](2130-a-jpeg-ends-with-its-picture.md) A JPEG's data must end where its picture does
-- [2131](2131-a-killed-worker-cost-the-checkpoints.md) A killed worker cost all that `train` had learned
-- [2132](2132-int8-lost-an-activation-and-overflowed.md) int8 lost a last activation, and overflowed on AVX2
-- [2133](2133-a-rare-class-among-many.md) Common classes hid an erased rare one
-- [2134](2134-heics-as-cameras-write-them.md) HEICs and AVIFs as cameras write them
-- [2135](2135-a-secret-as-weights.md) A model could take in a binary secret
-- [2136](2136-all-bundles-at-once.md) A frontend read all of its models at once
-- [2137](2137-batch-norm-in-training-mode.md) Batch normalisation in training mode looked like damage
-- [2150](2150-a-reservation-is-watched.md) A reservation is watched, as a job is
-- [2151](2151-patient-queries-wait-at-the-frontend.md) Patient queries wait at the frontend
-- [2152](2152-failing-rows-held-a-queue.md) Failing rows held a whole queue
-- [2153](2153-a-patient-query-outlasts-a-pause.md) A patient query outlasts a pause of all its servers
-- [2154](2154-stopped-and-refused-jobs.md) Jobs that were stopped or refused without end
-- [2155](2155-rebuilt-with-seconds-to-spare.md) A query was rebuilt with seconds to spare
-- [2156](2156-expected-failures-fail-for-their-own-reason.md) An expected failure fails for its own reason
-- [2160](2160-the-changed-tests-checked.md) The changed tests, checked independently
-- [2161](2161-what-the-fixes-cost-the-real-job.md) What the fixes cost the real job
-- [2200](2200-a-lone-server-was-never-compared.md) A server that was alone in its class was never compared
-- [2201](2201-only-the-accused-kept-the-input.md) A sound server needed `unfence` once its accuser had stopped
-- [2202](2202-peers-of-release-0.3.md) Code that only kept peers of release 0.3 running
-- [2203](2203-a-fault-changed-the-kind-of-processor.md) A fault changed the kind of processor that served
-- [2204](2204-a-fence-was-lost-with-its-container.md) A fence was lost with its container
-- [2205](2205-an-older-unfence-was-undone.md) Release 0.4's `unfence` was confirmed, and then undone
-- [2206](2206-steered-reconstructions.md) One hostile image steered its group's reconstructions
-- [2207](2207-restarts-confined-an-innocent-tenant.md) Backends that restarted in turn got an innocent tenant confined
-- [2208](2208-one-busy-input-stopped-reconstructions.md) One busy input stopped its tenant's reconstructions
-- [2209](2209-racks-limits-and-harmful-redundancy.md) A late member's rack, the limit on rebuilding, and redundancy that does harm
-- [2210](2210-four-contradictions.md) Four places where the documents contradicted each other
-- [2230](2230-an-error-counts-only-beside-a-control.md) A backend's error counts only beside a control
-- [2231](2231-a-query-left-its-statistics-to-the-next.md) A query left its statistics to the next
-- [2232](2232-a-busy-servers-test-under-plain.md) A busy server's test runs under `plain` again
-- [2233](2233-room-for-jobs.md) Room for jobs under a memory limit
-- [2234](2234-a-live-query-passes-a-patient-batch.md) A live query passes a patient batch
-- [2235](2235-int8-kernels-saturated-other-pairs.md) The int8 kernels saturated other pairs
-- [2236](2236-a-restart-lost-the-largest-model.md) A restart lost the largest model
-- [2237](2237-one-near-tie-ended-sampling.md) One near tie ended sampling
-- [2238](2238-three-leads-in-the-server.md) Three leads in the server, and two documents' claims
-- [2239](2239-largest-first-lost-another-model.md) Loading the largest first lost another model
-- [2260](2260-a-withdrawal-counted-from-its-last-step.md) A withdrawal's 2 s were counted from its last step
-- [2261](2261-an-order-had-no-identity.md) An order had no identity, so its loss could be hidden
-- [2262](2262-the-standby-left-too-soon.md) A secured rollout's standby left too soon
-- [2263](2263-the-check-ignored-disputes-and-damage.md) `status --check` ignored disputes and damaged records
-- [2264](2264-a-sound-canary-was-blamed-for-the-load.md) A sound canary was blamed for its clients' load
-- [2265](2265-helm-succeeded-beside-another-version.md) Helm succeeded though its version had been rolled back
-- [2266](2266-what-no-reader-can-tell-apart.md) Five open bugs that no reader of the store can tell from sound use
-- [2267](2267-five-contradictions-and-three-leads.md) Five contradictions in the documents, and three leads
-- [2268](2268-a-silent-member-outlasted-the-grace.md) A silent member of etcd outlasted the servers' grace
-- [2269](2269-steps-and-unsigned-orders-were-lost.md) Lost steps and unsigned orders were followed back
-- [2290](2290-audit-lines-died-with-their-frontend.md) The audit log's last lines died with their frontend
-- [2291](2291-old-tags-passed-for-another-folders.md) Lines of release 0.4 passed for another folder's
-- [2292](2292-a-move-to-another-disk-lost-audit-lines.md) A move to another disk lost lines of the audit log
-- [2293](2293-the-audits-last-two-suspects.md) The last two suspects for the audit's late refusals
-- [2294](2294-the-audit-never-ran-a-slow-model.md) The audit never ran a model that takes real time
-- [2295](2295-made-up-tokens-took-half-of-the-calls.md) Made-up tokens took half of a proxy's calls
-- [2296](2296-tag-got-nothing-through-a-slow-link.md) `tag` got almost nothing through a slow link
-- [2297](2297-small-queries-waited-behind-medium-ones.md) Small queries waited behind albums and large answers
-- [2298](2298-a-large-photo-kept-anothers-tags.md) A photo over the limit kept another's tags
-- [2299](2299-five-places-where-the-documents-disagreed.md) Five places where the documents disagreed
-- [2300](2300-a-full-network-collapsed-the-fleet.md) A full network collapsed the fleet
-- [2301](2301-two-tests-that-failed-at-times.md) Two tests that failed at times
-- [2302](2302-a-proxy-shook-hands-on-its-serving-thread.md) A proxy shook hands on its serving thread
-- [2303](2303-a-limit-on-file-size-ended-a-frontend.md) A limit on the size of files ended a frontend
-- [2304](2304-what-a-door-still-cannot-do.md) What a door still cannot do
-- [2320](2320-logits-of-an-unknown-form.md) Logits of an unknown form
-- [2321](2321-timm-cannot-mark-a-tagger.md) timm's configuration cannot mark a tagger
-- [2322](2322-a-switch-that-is-null.md) A processor's switch that is null
-- [2323](2323-one-image-in-two-calls.md) One PIL image in two calls
-- [2324](2324-avifs-with-wrong-pixels.md) Sound AVIFs got wrong pixels
-- [2325](2325-a-decoder-that-is-missing.md) A missing decoder changed the result in silence
-- [2326](2326-a-class-with-no-photo.md) A rare class with no photo was not guarded
-- [2327](2327-a-phones-jpeg-was-late.md) A phone's JPEG was late
-- [2328](2328-values-that-a-model-picks.md) Values that a model picks passed for its classes
-- [2329](2329-resuming-train.md) A resumed `train` chose its stem again
-- [2330](2330-the-demo-timed-a-busy-machine.md) The demo timed a busy machine
-- [2331](2331-jpegs-that-stay-refused.md) Arithmetic JPEGs stay refused
-- [2332](2332-two-promises-about-photos.md) Two promises about photos
-- [2333](2333-two-tests-that-failed-at-times.md) Two tests that failed at times
-- [2334](2334-a-cut-grid-was-answered.md) A tiled HEIC or AVIF that was cut off was answered
-- [2335](2335-exif-hid-a-webps-hole.md) EXIF hid a hole in a WebP
-- [2336](2336-numbered-class-folders.md) `eval` misread numbered folders
-- [2337](2337-up-after-an-upgrade.md) `up` did not start after an upgrade
-- [2350](2350-one-slow-job-cost-a-tenant-its-protection.md) One slow job cost a tenant its protection from a flood
-- [2351](2351-long-jobs-were-stopped-for-ever.md) Long jobs were stopped for ever
-- [2352](2352-equal-rows-failed-in-turn.md) Equal rows failed in turn
-- [2353](2353-a-hanging-job-was-stopped-and-sent-without-end.md) A hanging job was stopped and sent again without end
-- [2354](2354-a-frontend-woke-before-its-vote.md) A frontend woke before its vote
-- [2355](2355-frozen-servers-passed-for-a-slow-model.md) Frozen servers passed for a slow model
-- [2356](2356-upgraded-records-had-no-checksum.md) Upgraded records had no checksum
-- [2357](2357-a-lower-priority-made-no-way.md) A lower priority made no way
-- [2358](2358-coded-rebuilt-with-time-to-spare.md) `coded` rebuilt with time to spare
-- [2359](2359-where-the-manual-falls-short-of-the-brief.md) Where the manual falls short of the brief
-- [2360](2360-an-offer-that-release-0-4-could-not-match.md) An offer that release 0.4 could not match
-- [2361](2361-alpha-was-divided-out-too-soon.md) Alpha was divided out too soon
-- [2362](2362-what-the-later-fixes-cost-the-real-job.md) What the later fixes cost the real job
-- [2363](2363-the-changed-tests-checked-again.md) The changed tests, checked again
-- [2370](2370-the-slow-drills-missed-planted-breaches.md) The drills with a slow model missed planted breaches
-- [2380](2380-tests-that-were-looser-or-left-to-chance.md) Tests that were looser, or left to chance
-- [2400](2400-full-servers-were-seldom-checked.md) Servers with no idle time were checked once in 1,000 jobs
-- [2401](2401-two-wrong-answers-that-no-rule-prevents.md) A flipped bit, a rare fault, and an input whose failure is not yet known
-- [2402](2402-live-queries-beside-a-batch-on-a-device.md) A patient batch got live queries refused on devices that batch
-- [2403](2403-two-frontends-took-the-last-two-lanes.md) Two frontends gave the last two lanes to a slow model
-- [2404](2404-a-stopped-job-that-hung-was-free.md) A hanging input cost many workers as background work
-- [2405](2405-copies-of-an-answered-input.md) Copies of an input that had just been answered reached every backend
-- [2406](2406-one-request-ended-every-backend.md) One request ended every backend
-- [2407](2407-a-hasty-query-left-its-blame.md) Restarts still confined a tenant whose queries had no time for a second job
-- [2408](2408-crowding-was-taken-for-none.md) Redundancy did harm until crowding had been measured
-- [2409](2409-the-first-misses-of-a-freeze.md) The first misses of a freeze counted as `slow_model`
-- [2410](2410-a-cap-on-others-word.md) A cap on other frontends' word let wrong servers back
-- [2411](2411-copies-at-several-frontends-again.md) Copies at several frontends, by preference
-- [2412](2412-a-refusal-during-a-vote.md) A query was refused while a third server settled a tie
-- [2413](2413-patient-queries-late-in-a-pause.md) Patient queries were refused late in a pause of every server
-- [2414](2414-four-leads-in-the-core.md) Four leads in the core
-- [2415](2415-a-cut-off-frontend-kept-patient-queries.md) A frontend that was cut off kept its proxy's patient queries
-- [2416](2416-a-pause-was-blamed-for-a-slow-model.md) A pause was blamed for misses that were certain
-- [2417](2417-a-frontend-woke-and-closed-its-links.md) A frontend woke and closed its links
-- [2430](2430-int8-on-every-processor.md) The same int8 scores on every processor
-- [2431](2431-a-crashed-backend-was-an-outage.md) Crashed backends were an outage
-- [2432](2432-no-answers-held-a-wrong-machine.md) Without exact known answers, a wrong machine served
-- [2433](2433-a-lone-server-could-be-slightly-off.md) A lone server could be slightly off
-- [2434](2434-a-quick-job-outran-its-watch.md) A job could take all memory between two looks
-- [2435](2435-the-order-of-deploys-did-not-fit.md) The order of first deploys did not always fit
-- [2436](2436-a-replay-drew-another-lot.md) A replay drew another lot
-- [2437](2437-near-ties-are-no-worse.md) Near ties are no worse than in 0.4
-- [2438](2438-five-more-ways-against-steering.md) Five more ways against steering
-- [2439](2439-a-soak-under-freezes.md) A soak under freezes
-- [2440](2440-a-kept-lane-outlasted-a-deadline.md) A kept lane outlasted a deadline
-- [2441](2441-two-backends-quirks.md) Triton's refusal was waited for, and MLServer's scalars
-- [2442](2442-a-canary-crashed-some-backends.md) A canary that crashed some backends was promoted
-- [2460](2460-a-reused-name-was-refused-for-good.md) A reused name was refused for good
-- [2461](2461-a-slow-etcd-was-never-reached.md) A slow etcd was never reached
-- [2462](2462-a-nodes-key-could-replay-an-order.md) A node's key could replay an order that a restore had undone
-- [2463](2463-restores-are-counted.md) An etcd that was once restored hid a loss
-- [2464](2464-what-nodes-did-not-pass-on.md) What nodes did not pass on after a loss
-- [2465](2465-three-ways-to-undo-a-withdrawal.md) Three ways in which a withdrawal went wrong
-- [2466](2466-a-rollout-that-nobody-drove.md) A rollout that nobody drove went unseen
-- [2467](2467-another-fleets-server-stopped-a-frontend.md) Another fleet's server stopped a frontend
-- [2468](2468-drained-frontends-left-the-cells-unkept.md) Drained frontends left the cells unkept
-- [2469](2469-status-blamed-idle-servers.md) `status` blamed the servers of another kind
-- [2470](2470-a-rollout-overlooked-cut-off-servers.md) A rollout overlooked servers that were cut off
-- [2471](2471-three-small-faults-of-the-tools.md) Three small faults of the operator's tools
-- [2472](2472-autoscaling-under-helm-template.md) Autoscaling under `helm template`, on a real API server
-- [2473](2473-what-only-release-0.3-needed.md) What only nodes of release 0.3 needed
-- [2474](2474-two-attempts-on-a-secured-store.md) Two attempts on a secured store, both undone
-- [2475](2475-stale-times-and-pauses-condemned-a-canary.md) Stale times and pauses condemned a sound canary
-- [2490](2490-the-audit-timed-pipelines-by-its-own-stalls.md) The audit timed pipelines by its own stalls
-- [2491](2491-accepting-only-what-can-be-refused.md) Accepting only what can be refused in time
-- [2492](2492-compressed-bodies-that-hide-their-timeout.md) Compressed bodies that hide their timeout
-- [2493](2493-two-rules-for-pipelines.md) Two rules for pipelines
-- [2494](2494-the-last-look-came-too-soon.md) The last look at the clock came too soon
-- [2495](2495-cutting-a-slow-model-off.md) Cutting a slow model off for a quick one
-- [2496](2496-proxies-kept-a-full-network-full.md) Proxies kept a full network full
-- [2497](2497-slow-readers.md) Slow readers
-- [2498](2498-long-messages-behind-a-proxy.md) Long messages behind a proxy
-- [2499](2499-what-a-proxy-was-not-told.md) What a proxy was not told
-- [2500](2500-strangers-take-turns-by-size.md) Strangers take turns by size
-- [2501](2501-a-list-passed-for-a-batchs-rows.md) A list passed for a batch's rows
-- [2502](2502-a-batch-for-an-absent-model-counted-once.md) A batch for an absent model counted once
-- [2503](2503-two-tests-at-their-limits.md) Two tests at their limits
-- [2504](2504-a-proxy-waited-for-word-of-the-models.md) A proxy waited for word of the models
-- [2520](2520-logits-in-doubt-stop-the-command.md) Logits that are in doubt stop the command
-- [2521](2521-a-phones-first-jpeg-was-late.md) A phone's first JPEG was late
-- [2522](2522-crops-and-mirrors-that-libheif-refused.md) Crops and mirrors that libheif refused
-- [2523](2523-sound-heics-were-refused-by-chance.md) Sound HEICs were refused by chance
-- [2524](2524-photos-were-refused-with-time-left.md) Photos were refused with time left
-- [2525](2525-cancelled-calls-kept-their-connections.md) Cancelled background calls kept their connections
-- [2526](2526-clip-as-it-is-published.md) CLIP could not be exported as it is published
-- [2527](2527-classes-that-no-photo-showed.md) Classes that no photo showed
-- [2528](2528-arithmetic-jpegs.md) Arithmetic JPEGs can show that they are whole
-- [2529](2529-a-flip-that-leaves-a-valid-photo.md) No frontend can notice a flip that leaves a valid photo
-- [2530](2530-int8-ranges-came-from-one-size.md) Int8 ranges came from one size of tile
-- [2531](2531-a-deploy-could-not-be-repeated.md) A deploy from release 0.4 could not be repeated
-- [2532](2532-files-as-people-save-them.md) Files as people save them
-- [2533](2533-the-client-failed-on-uvloop.md) The Python client failed on uvloop
-- [2550](2550-old-tags-were-only-sampled.md) Lines of release 0.4 were only sampled
-- [2551](2551-tag-ignored-what-it-was-asked.md) A second run of `tag` ignored what it was asked
-- [2552](2552-a-log-in-a-closed-folder-had-no-backup.md) An audit log in a closed folder had no backup
-- [2553](2553-the-audits-etcd-heard-its-old-leader.md) The audit's etcd heard its old leader
-- [2554](2554-what-the-third-fixes-cost.md) What the fixes up to 697d140a cost the real job
-- [2555](2555-the-changed-tests-checked-a-third-time.md) The changed tests, checked a third time
-- [2556](2556-dead-channels-stopped-fine-tuning.md) Dead channels stopped fine-tuning
-- [2600](2600-harm-in-parity-queries-was-not-counted.md) An input harmed more than four backends
-- [2601](2601-a-cpu-answered-a-harmful-input.md) A CPU answered an input that crashes backends
-- [2602](2602-a-pause-quarantined-good-inputs.md) A pause put good inputs in quarantine
-- [2603](2603-a-popular-input-waited-for-its-copies.md) A popular input waited for its copies
-- [2604](2604-patient-queries-in-a-short-cut.md) Patient queries were refused in a short cut
-- [2605](2605-a-vote-across-classes-fenced-a-sound-server.md) A vote across classes fenced a sound server
-- [2620](2620-a-canary-outlived-its-crashes.md) A canary was promoted once the backends that it crashed were back
-- [2621](2621-a-hang-was-waited-out-three-times.md) A backend's hang was waited out three times
-- [2622](2622-a-frozen-worker-keeps-the-turn-at-memory.md) A frozen worker keeps the turn at memory
-- [2623](2623-a-servers-pause-passed-for-a-hang.md) A server's own pause passed for its backend's hang
-- [2624](2624-three-errors-by-chance.md) Three errors by chance still quarantine an input
-- [2625](2625-an-outage-was-held-against-a-canary.md) An outage of the backends was held against a canary
-- [2626](2626-loads-took-each-others-room.md) One model's load took the room of another's rollout
-- [2627](2627-checks-beside-long-background-jobs.md) Spot checks beside long background jobs
-- [2640](2640-a-stuck-rollback-held-up-the-way-forward.md) A stuck rollback held up the way forward
-- [2641](2641-a-sound-canary-on-servers-that-slow-down.md) A sound canary on servers that slow down
-- [2642](2642-an-etcd-user-for-each-node.md) An etcd user for each node
-- [2643](2643-hidden-files-and-keys-passed-for-weights.md) Hidden files and keys passed for weights
-- [2644](2644-another-order-passed-for-a-lost-one.md) Another order passed for a lost one
-- [2645](2645-a-test-outran-the-servers-grace.md) A test outran the servers' grace
-- [2646](2646-a-fetch-into-a-tmpfs-killed-the-server.md) A fetch into a tmpfs killed the server
-- [2647](2647-an-expired-certificate-went-unseen.md) An expired certificate went unseen
-- [2648](2648-a-first-deploy-dropped-lost-settings.md) A first deploy dropped lost settings
-- [2660](2660-a-retry-dropped-its-receipt.md) A retry dropped its receipt, and so its version
-- [2661](2661-a-new-token-held-a-hasty-request.md) A new token held a hasty request past its deadline
-- [2662](2662-a-malformed-request-met-a-reload.md) A malformed request met a reload
-- [2663](2663-a-frontend-that-was-never-heard.md) A frontend that was never heard
-- [2664](2664-a-long-path-passed-for-a-silence.md) A long path passed for a silence
-- [2665](2665-a-higher-top-dropped-sound-lines.md) A higher `--top` dropped sound lines
-- [2666](2666-three-fixes-get-their-tests.md) Three fixes get their tests
-- [2667](2667-the-backlog-of-a-short-pause.md) The backlog of a short pause
-- [2668](2668-trailers-and-first-answers.md) Trailers, and the first large answer
-- [2669](2669-a-token-was-never-learned.md) Over a long path, a token was never learned
-- [2680](2680-a-classifiers-next-version-names-its-form.md) A classifier's next version names its form
-- [2681](2681-a-bundle-in-doubt-vouched-for-its-model.md) A bundle of unknown form vouched for its model
-- [2682](2682-a-gifs-margins-were-black.md) A GIF's margins were black
-- [2683](2683-numbered-names-were-sorted.md) Names that begin with numbers were sorted
-- [2684](2684-an-arithmetic-jpegs-surplus.md) An arithmetic JPEG's surplus went unseen
-- [2685](2685-three-limits-of-photos-and-training.md) Three limits of photos and training that stay
-- [2700](2700-the-changed-tests-checked-a-fourth-time.md) The changed tests, checked a fourth time
-- [2701](2701-every-class-got-one-name.md) Every class got one name
-- [2702](2702-an-idle-fleet-asked-for-servers.md) An idle fleet asked for more servers
-- [2703](2703-what-the-last-fixes-cost.md) What the fixes up to 8ed40073 cost the real job
-- [2704](2704-the-promises-checked-after-the-last-fixes.md) The promises, checked after the last fixes
-- [2705](2705-settings-that-are-still-lost.md) Settings that are still lost with an old disk
-- [2710](2710-a-share-refuses-the-last-of-several-models.md) A share refuses the last of several models
-- [2711](2711-an-unreachable-frontends-model-is-called-unknown.md) An unreachable frontend's model is called unknown
-- [2712](2712-a-hang-is-waited-out-beside-a-canary.md) Beside a canary, a hang is still waited out several times
-- [2900](2900-where-the-lanes-time-goes.md) Where the lanes' time goes on a slow network
-- [2901](2901-an-idle-worker-is-slow-to-die.md) A worker in the idle class is slow to die
-- [2902](2902-a-wrong-worker-was-found-late.md) A wrong worker was found late on a full machine
-- [3000](3000-orders-in-the-bundle-store.md) Each order is also written to the bundle store
-- [3001](3001-what-an-independent-check-of-the-ledger-found.md) What an independent check of the ledger found
-- [3040](3040-one-arithmetic-for-each-version.md) One arithmetic for each version
-- [3041](3041-computing-as-an-older-processor.md) Computing as an older processor
-- [3042](3042-no-sum-saturates.md) No sum saturates
-- [3043](3043-versions-from-before-the-rule.md) Versions from before the rule
-- [3080](3080-a-failed-hub-passed-off-old-weights.md) A failed hub passed off old weights as new
-- [3081](3081-labels-keep-their-order-and-spelling.md) Labels keep their order and spelling
-- [3082](3082-a-configuration-that-the-graph-contradicts.md) A configuration that the graph contradicts
-- [3120](3120-filters-that-do-not-antialias.md) Filters that do not antialias
-- [3121](3121-colours-from-planes.md) A HEIC's and an AVIF's colours come from its planes
-- [3122](3122-limits-of-a-decoders-process.md) A decoder's stacks, its clock and its CPU time
-- [3160](3160-a-suspect-input-runs-on-the-cpu.md) A suspect input runs on the CPU
-- [3161](3161-a-sampled-backend-gives-its-jobs-back.md) A sampled backend gives its jobs back
-- [3200](3200-a-canary-is-judged-by-pausing-it.md) A canary is judged by pausing it
-- [3240](3240-a-switch-for-real-packets.md) A switch for real packets
-- [3241](3241-counting-retries-and-kinds.md) Counting retries, kinds of upload and slowed models
-- [3280](3280-a-spot-check-has-a-live-querys-rights.md) A spot check has a live query's rights
-- [3281](3281-etcd-roles-floor.md) The floor for etcd's roles was out of date
-- [3282](3282-five-limits-checked.md) Five limits, checked against the code
-- [3283](3283-three-faults-under-load.md) Three faults from a test under load
-- [3320](3320-the-new-designs-checked-from-outside.md) The new designs, checked from outside
-- [3340](3340-orders-and-canaries-checked-from-outside.md) Orders and canaries, checked from outside
-- [3360](3360-what-five-limits-left.md) What five limits left
-- [3380](3380-what-the-fixes-cost-on-the-real-job.md) What the fixes cost on the real job
-- [3381](3381-an-independent-check-of-changed-tests.md) An independent check of changed tests
-- [3400](3400-a-peer-worth-beating.md) A peer worth beating
-- [3401](3401-when-a-rate-has-held.md) When a rate has held
-- [3420](3420-sending-ahead.md) Sending jobs ahead of their lanes
-- [3421](3421-towards-one-scheduler.md) Towards one scheduler
-- [3460](3460-mobile-networks-in-int8.md) Mobile networks in int8
-- [3461](3461-racing-the-runtime.md) Racing the runtime
-- [3500](3500-transformers-in-int8.md) Transformers in int8
-- [3540](3540-a-heic-is-read-twice.md) A HEIC is read twice, and only where it is kept
-- [3541](3541-dav1d-first.md) dav1d goes first, and libaom judges what it declines
-- [3542](3542-a-progressive-jpeg-is-read-once.md) A progressive JPEG is read once
-- [3543](3543-codes-that-webp-decoders-read-differently.md) Codes that WebP's decoders read differently
-- [3580](3580-a-precedent-for-every-unbound-version.md) A precedent for every version that no known answers bind
-- [3581](3581-a-model-that-is-steep-elsewhere.md) A model that is steep on other inputs than the probes
-- [3600](3600-the-last-fixes-and-two-speed-ups-checked-from-outside.md) The last fixes and two speed-ups, checked from outside
-- [3700](3700-one-processor-for-each-version.md) One processor for each version
-- [3701](3701-two-machines-must-agree.md) Two machines must agree where no answers are known
-- [3720](3720-a-worker-serves-only-after-a-probe.md) A worker serves only after a probe
-- [3721](3721-three-tests-that-failed-in-overload.md) Three tests that failed in overload
-- [3722](3722-what-a-server-adds-to-a-photo.md) What a server adds to a photo
-- [3723](3723-threads-that-spin.md) Threads that spin, but not for long
-- [3724](3724-lending-idle-lanes.md) Lending idle lanes to one job
-- [3750](3750-one-scheduler.md) One scheduler, with no reservations
-- [3800](3800-files-to-lanes.md) Small JPEGs travel as files, and lanes decode them
-- [3801](3801-congestion-control.md) Links keep the machine's congestion control
-- [3802](3802-larger-files.md) Files that are longer than their row
-- [3830](3830-whom-to-refuse.md) Whom to refuse
-- [3831](3831-bytes-and-stolen-cpu-in-the-simulator.md) Bytes and stolen CPU in the simulator
-- [3832](3832-pacing-a-full-link.md) Pacing a full link
-- [3833](3833-faults-on-a-real-model.md) Faults on a real model
-- [3860](3860-from-bytes-to-scores.md) From a photo's bytes to its scores
-- [3861](3861-parity-models-on-the-kernels.md) Parity models on the kernels, and pieces for several threads
-- [3862](3862-winograd-in-integers.md) Winograd's algorithm in exact integers
-- [3863](3863-graphs-from-other-quantisers.md) Graphs from other quantisers
-- [3864](3864-plain-avx2.md) Plain AVX2
-- [3890](3890-the-form-of-a-transformer-in-int8.md) The form of a transformer in int8
-- [3891](3891-a-transformers-kernels-on-zen-5.md) A transformer's kernels on Zen 5
-- [3892](3892-pieces-claimed-from-a-counter.md) Pieces claimed from a counter
-- [3893](3893-timing-a-model-as-a-server-runs-it.md) Timing a model as a server runs it
-- [3894](3894-merging-tokens-for-parity.md) Merging tokens for parity
-- [3920](3920-an-album-is-one-request.md) An album is one request
-- [3921](3921-what-an-app-should-send.md) What an app should send
-- [3922](3922-a-photo-is-resized-as-it-is-decoded.md) A photo is resized as it is decoded
-- [3923](3923-photos-use-every-core.md) Photos use every core, and originals give way
-- [3924](3924-libwebp-in-a-process-that-is-kept.md) libwebp, in a process that is kept
-- [3925](3925-a-heics-tile-is-read-once.md) A HEIC's tile is read once
-- [3960](3960-an-independent-check-of-decoders-and-kernels.md) An independent check of the decoders and the kernels
-- [3970](3970-twelve-machines.md) Twelve machines
-- [3980](3980-an-independent-check-of-0.6.md) An independent check of files, albums, the scheduler and the arithmetic
+- [4450](4450-an-independent-check-of-lanes-the-relay-and-orders.md) An independent check of shared lanes, the relay, the arithmetic and lost orders
+- [4451](4451-a-rolling-update-outran-slow-models.md) A rolling update outran slow models
+- [4480](4480-an-independent-check-of-tune-buckets-and-decoders.md) An independent check of tuning, zero-shot labels, buckets and decoders
+- [4501](4501-no-long-events.md) No long events in the frontend's core
+- [4502](4502-the-audit-and-paused-canaries.md) The audit, now that trouble pauses a canary
+- [4503](4503-the-audit-and-the-old-bugs-before-0.6.md) The audit and the old bugs, before release 0.6
+- [4600](4600-a-manual-for-newcomers.md) A manual for newcomers
+- [4580](4580-the-benchmark-pages-before-release-0.6.md) The benchmark pages before release 0.6
+- [4581](4581-the-figures-of-release-0.6.md) The figures of release 0.6
+- [4601](4601-figures-that-left-the-manual.md) Figures that left the manual
+- [4602](4602-what-earlier-releases-changed.md) What releases 0.2 to 0.5 changed
+- [4620](4620-tasks-cycles-and-names.md) Tasks, cycles and names
+- [4621](4621-where-the-lines-went.md) Where 12,000 lines went
+- [4660](4660-the-promises-checked-before-0.6.md) The promises, checked before release 0.6
 
 ## The job
 - [01](001-the-main-job.md) The main job, the main number, and the shape of the system
@@ -514,7 +120,7 @@ Entries from 1800 go here, in order.
 - [03](003-photos-and-encoding.md) Matching Pillow, and the cost of encoding
 - [41](041-small-photos-first.md) Small photos first *(partly replaced by 165 and 166)*
 - [95](095-costly-requests.md) One client's costly requests spent another's deadline *(partly replaced by 166)*
-- [97](097-a-photos-way.md) Pixels between nodes, and not floats or files
+- [97](097-a-photos-way.md) Pixels between nodes, and not floats or files *(partly replaced by 3800)*
 - [111](111-what-a-photo-costs-a-frontend.md) A quicker resize that saved nothing
 - [165](165-decoding-at-a-reduced-size.md) Decoding large JPEGs at a reduced size, with the decoder that we had
 - [166](166-one-deadline-for-a-photo.md) One deadline for a photo, and more photos than a core can decode *(partly replaced by 164)*
@@ -660,7 +266,7 @@ Entries from 1800 go here, in order.
 - [1420](1420-the-later-changes-checked.md) The later changes, checked
 
 ## Late binding, zones and large fleets
-- [1440](1440-late-binding.md) Late binding on CPUs
+- [1440](1440-late-binding.md) Late binding on CPUs *(replaced by 3750)*
 - [1441](1441-damage-inside-a-heic.md) Damage inside a HEIC or an AVIF
 - [1442](1442-three-failures-of-the-suite.md) Three failures of the whole suite
 - [1460](1460-reading-the-seal-at-the-speed-of-memory.md) Reading the seal at the speed of memory
@@ -697,7 +303,7 @@ Entries from 1800 go here, in order.
 - [1680](1680-zones-further-apart-and-with-photos.md) Zones further apart, and with real photos
 - [1681](1681-loads-take-turns.md) Loads take turns *(replaced by 1802)*
 - [1682](1682-status-etcd-and-the-chart-again.md) `status`, etcd's restart and the chart, again
-- [1683](1683-a-canary-that-starves-the-old-version.md) A canary that starves the old version
+- [1683](1683-a-canary-that-starves-the-old-version.md) A canary that starves the old version *(replaced by 3200)*
 - [1700](1700-make-test-in-two-stages.md) `make test` in two stages
 - [1701](1701-quantising-alone.md) Quantising alone
 - [1702](1702-a-photo-teams-day-checked.md) A photo team's day, from the wheel
@@ -705,417 +311,143 @@ Entries from 1800 go here, in order.
 - [1730](1730-workers-and-our-kernels-on-real-machines.md) Workers and our own kernels on real machines
 - [1731](1731-kestrel-before-workers.md) Kestrel at full size, before worker processes
 
-## Bugs: lost data
-- [201](201-train-destroyed-files.md) `train` destroyed files in `--out`
-- [202](202-weights-left-outside.md) A bundle was confirmed without its weights
-- [203](203-undeploy-took-another-version.md) `undeploy` of one version took another
-- [204](204-deploy-confirmed-a-private-copy.md) `deploy` confirmed a copy that no node could see
-- [205](205-status-deleted-files.md) `status` deleted a user's files
-- [206](206-the-cache-swept-the-bundle-store.md) The cache swept the bundle store
-- [207](207-undeploy-wiped-later-settings.md) `undeploy` wiped settings that were given after it
-- [208](208-an-etcd-that-loses-writes.md) `deploy` confirmed on an etcd that loses writes
-- [209](209-a-rotated-audit-log.md) A rotated audit log lost every later line
-- [210](210-a-glued-audit-line.md) An audit line was glued to a torn one
-- [211](211-older-command-dropped-most-rebuilt.md) Release 0.2's commands dropped `--most-rebuilt`
-- [212](212-slow-deploy-reused-a-name.md) A slow `deploy` reused a retired name
-- [213](213-an-unsynced-state-folder.md) A new state folder was not synced
+## One scheduler, and real networks
+- [1841](1841-why-traffic-left-its-zone.md) Why traffic left its zone
+- [2900](2900-where-the-lanes-time-goes.md) Where the lanes' time goes on a slow network
+- [3420](3420-sending-ahead.md) Sending jobs ahead of their lanes
+- [3421](3421-towards-one-scheduler.md) Towards one scheduler
+- [3724](3724-lending-idle-lanes.md) Lending idle lanes to one job
+- [3750](3750-one-scheduler.md) One scheduler, with no reservations
+- [3800](3800-files-to-lanes.md) Small JPEGs travel as files, and lanes decode them
+- [3801](3801-congestion-control.md) Links keep the machine's congestion control *(partly replaced by 4052)*
+- [3802](3802-larger-files.md) Files that are longer than their row
+- [3830](3830-whom-to-refuse.md) Whom to refuse
+- [3832](3832-pacing-a-full-link.md) Pacing a full link
+- [3833](3833-faults-on-a-real-model.md) Faults on a real model
+- [4000](4000-where-a-busy-fleets-misses-come-from.md) Where a busy fleet's misses come from
+- [4560](4560-a-canary-on-full-servers.md) A canary on full servers
+- [4561](4561-smaller-jobs-for-a-restart.md) Smaller jobs for a restart
+- [4002](4002-successors-for-three-tests.md) Successors for three tests
+- [4050](4050-leaving-a-starved-frontend.md) Leaving a starved frontend
+- [4051](4051-one-link.md) One link to each frontend
+- [4052](4052-packet-loss.md) Packet loss
+- [4100](4100-one-job-on-several-lanes.md) One job on several lanes
 
-## Bugs: wrong answers
-- [221](221-the-client-after-a-fork.md) The Python client mixed up answers after a fork
-- [222](222-labels-guessed-from-folders.md) `train` guessed labels from the folders' order
-- [223](223-the-floor-went-unchecked.md) The floor went unchecked when every answer was rebuilt
-- [224](224-a-slow-model-had-no-limit.md) A slow model had no limit on its reconstructions
-- [225](225-classify-rescaled-scores.md) `/classify` rescaled a model's probabilities
-- [226](226-an-upgrade-ejected-healthy-servers.md) An upgrade ejected healthy servers
-- [227](227-an-upgrade-moved-classify.md) An upgrade moved `/classify`
-- [228](228-a-backend-came-back-with-old-weights.md) A backend came back with old weights
-- [229](229-other-weights-passed-every-probe.md) Other weights passed every probe
-- [230](230-a-flip-that-no-probe-showed.md) A flip that no probe showed
-- [231](231-a-caught-server-stayed.md) A server that had been caught stayed in service
-- [232](232-a-busy-server-put-off-its-check.md) A busy server put off its check
-- [233](233-wrong-until-the-next-probe.md) Wrong until the next probe
-- [234](234-clamped-rows-in-groups.md) Rows that the encoder clamps joined groups
-- [235](235-a-member-whose-disk-hangs.md) A member whose disk hung froze a node's view
-- [236](236-rollback-confirmed-but-not-done.md) A rollback was confirmed and not done
-- [237](237-cut-off-frontend-served-a-withdrawn-version.md) A frontend that was cut off served a withdrawn version
-- [238](238-helm-rollback-during-a-canary.md) `helm rollback` during a canary promoted it
-- [239](239-rollback-did-nothing-after-a-failed-fix.md) `rollback` did nothing after a fix had failed
-- [240](240-a-failed-input-was-rebuilt.md) An input that had failed was rebuilt
-- [241](241-a-rare-class-drifted-unseen.md) A rare class drifted unseen
-- [242](242-a-paused-backend-mixed-rows.md) A paused backend mixed two clients' rows
-- [243](243-a-parameter-in-the-url.md) `exact_only` in the URL of `/infer` was ignored
-- [244](244-a-cut-jpeg-was-labelled.md) A JPEG that was cut off got a label
-- [245](245-good-inputs-called-model-failed.md) Good inputs were called `model_failed`
-- [246](246-checks-allowed-more-than-the-promise.md) Checks allowed more than the promise
+## Orders, canaries and harmful inputs
+- [1802](1802-loads-give-way-and-take-no-turns.md) Loads give way, and take no turns
+- [1821](1821-jobs-under-way-count-like-reports.md) Jobs under way count like reports
+- [1830](1830-copies-cover-each-other.md) Copies cover each other
+- [1831](1831-the-last-lane-stays-open.md) The last lane stays open *(taken back, and restored by 2154)*
+- [1844](1844-twenty-rollouts-in-etcds-quota.md) Twenty rollouts in etcd's quota
+- [3000](3000-orders-in-the-bundle-store.md) Each order is also written to the bundle store
+- [3160](3160-a-suspect-input-runs-on-the-cpu.md) A suspect input runs on the CPU
+- [3161](3161-a-sampled-backend-gives-its-jobs-back.md) A sampled backend gives its jobs back
+- [3200](3200-a-canary-is-judged-by-pausing-it.md) A canary is judged by pausing it
+- [3280](3280-a-spot-check-has-a-live-querys-rights.md) A spot check has a live query's rights
+- [3282](3282-five-limits-checked.md) Five limits, checked against the code
+- [3360](3360-what-five-limits-left.md) What five limits left
 
-## Bugs: crashes, hangs and outages
-- [251](251-a-wedged-proxy.md) A panic wedged the proxy for good
-- [252](252-a-replaced-server-vanished.md) A replaced server vanished from the fleet
-- [253](253-copies-each-had-three-servers.md) Copies of a harmful input each had three servers
-- [254](254-canary-blind-to-errors.md) A canary was blind to requests that it turned away
-- [255](255-failing-canary-promoted-on-stale-counts.md) A failing canary was promoted on stale counts
-- [256](256-mirror-gate-forgot.md) A mirror's gate forgot
-- [257](257-undeploy-moved-to-other-tensors.md) `undeploy --force` moved traffic to other tensors
-- [258](258-a-dead-link-was-kept.md) A proxy kept a dead link
-- [259](259-a-full-backend-was-taken-for-broken.md) A full backend was taken for a broken one
-- [260](260-photos-refused-for-ever.md) A slow first timing refused photos for ever
-- [261](261-clients-that-do-not-read-or-send.md) Clients that read or sent nothing kept memory and places
-- [262](262-a-drain-without-an-end.md) A drain never ended, or cut a response short
-- [263](263-a-setting-crashed-every-frontend.md) A setting crashed every frontend
-- [264](264-the-budget-for-resends-refused.md) The budget for re-sends refused what cost nothing
-- [265](265-a-batch-cut-its-link.md) A batch of photos cut its link
-- [266](266-rows-too-large-for-a-link.md) A row of over 16 MiB cut every link
-- [267](267-a-cut-off-frontend-was-believed.md) A proxy believed a cut-off frontend
-- [268](268-close-left-callers-waiting.md) `Client.close()` left other threads waiting
-- [269](269-good-inputs-in-quarantine.md) Good inputs stayed in quarantine
-- [270](270-a-quiet-frontend-after-a-suspension.md) A quiet frontend was refused after a suspension
-- [271](271-a-deleted-cache-stranded-a-backend.md) A deleted cache stranded a backend
-- [272](272-a-slow-bundle-never-came.md) A slow bundle never came from S3
-- [273](273-a-move-stranded-a-frontend.md) A move stranded a frontend, and could stall
-- [274](274-the-surveys-relay.md) The survey's relay lost requests
-- [275](275-a-second-up.md) A second `up` deployed the demo again
-- [276](276-a-masked-class.md) A masked class failed every query
-- [277](277-a-large-answer-was-never-read.md) A large answer was never read
-- [278](278-a-model-looped-as-it-loaded.md) A model looped as it loaded
-- [279](279-a-clock-set-back.md) A clock that was set back kept dead servers
-- [280](280-parm-kept-unfilled-groups.md) `parm` kept groups that never filled
-- [281](281-a-share-refused-a-batch-for-ever.md) A share refused a large batch for ever
-- [282](282-a-frontend-tried-only-80-servers.md) A frontend tried only 80 servers
-- [380](380-a-stale-frontend-set-the-deadlines.md) A stale frontend set a proxy's deadlines
+## One arithmetic for each version
+- [3040](3040-one-arithmetic-for-each-version.md) One arithmetic for each version *(partly replaced by 4150)*
+- [3041](3041-computing-as-an-older-processor.md) Computing as an older processor
+- [3042](3042-no-sum-saturates.md) No sum saturates
+- [3043](3043-versions-from-before-the-rule.md) Versions from before the rule
+- [3580](3580-a-precedent-for-every-unbound-version.md) A precedent for every version that no known answers bind
+- [3581](3581-a-model-that-is-steep-elsewhere.md) A model that is steep on other inputs than the probes
+- [3700](3700-one-processor-for-each-version.md) One processor for each version *(partly replaced by 4150)*
+- [3701](3701-two-machines-must-agree.md) Two machines must agree where no answers are known
+- [3720](3720-a-worker-serves-only-after-a-probe.md) A worker serves only after a probe
+- [4150](4150-the-same-code-on-every-server.md) The same code on every server
 
-## Bugs: security
-- [291](291-photos-took-gigabytes.md) Small photos took gigabytes
-- [292](292-open-calls-took-memory.md) A stranger filled memory with open calls
-- [293](293-a-model-read-secrets.md) A model could read secrets
-- [294](294-a-new-harmful-input-each-time.md) A new harmful input each time
-- [295](295-a-stranger-held-every-connection.md) A stranger held every connection, or the thread
-- [296](296-strangers-held-the-side-doors.md) Strangers held the side doors
-- [297](297-an-etcd-whose-roles-can-be-bypassed.md) Any certificate could change a version
-- [299](299-unread-grpc-responses.md) Unread gRPC responses filled memory
-- [300](300-one-tenants-photos.md) One tenant's photos held up another's
-- [301](301-the-client-trusted-the-system.md) The Python client trusted the system's authorities
-- [302](302-the-config-file-escaped-the-rules.md) The config file escaped the flags' rules
-- [303](303-a-body-run-as-a-request.md) A body that was left unread was run as a request
-- [304](304-a-revoked-tokens-streams.md) A revoked token kept its streams
-- [305](305-a-huge-stored-file.md) A huge stored file filled every node's memory
-- [306](306-a-proxy-opened-the-fleet.md) A proxy opened a fleet that had no tokens
-- [307](307-inputs-could-be-made-to-collide.md) Inputs could be made to collide
-- [308](308-what-a-relay-and-a-proxy-hold.md) A relay held a half-sent frame for ten minutes
-- [330](330-a-receipt-rolled-back-a-canary.md) A made-up receipt rolled back a canary
-- [350](350-a-receipt-evaded-a-share.md) Made-up receipts evaded a tenant's share
+## Kernels, int8 and bf16
+- [3460](3460-mobile-networks-in-int8.md) Mobile networks in int8
+- [3461](3461-racing-the-runtime.md) Racing the runtime
+- [3500](3500-transformers-in-int8.md) Transformers in int8
+- [3722](3722-what-a-server-adds-to-a-photo.md) What a server adds to a photo
+- [3723](3723-threads-that-spin.md) Threads that spin, but not for long
+- [3860](3860-from-bytes-to-scores.md) From a photo's bytes to its scores
+- [3861](3861-parity-models-on-the-kernels.md) Parity models on the kernels, and pieces for several threads
+- [3862](3862-winograd-in-integers.md) Winograd's algorithm in exact integers
+- [3863](3863-graphs-from-other-quantisers.md) Graphs from other quantisers
+- [3864](3864-plain-avx2.md) Plain AVX2
+- [3890](3890-the-form-of-a-transformer-in-int8.md) The form of a transformer in int8
+- [3891](3891-a-transformers-kernels-on-zen-5.md) A transformer's kernels on Zen 5
+- [3892](3892-pieces-claimed-from-a-counter.md) Pieces claimed from a counter
+- [3893](3893-timing-a-model-as-a-server-runs-it.md) Timing a model as a server runs it
+- [3894](3894-merging-tokens-for-parity.md) Merging tokens for parity
+- [4151](4151-amx.md) AMX
+- [4152](4152-plain-avx2-on-a-zen-3.md) Plain AVX2 on a Zen 3
+- [4250](4250-ranges-by-gradients.md) Ranges by gradients, and quiet channels
+- [4251](4251-bf16.md) Serving bf16
+- [4252](4252-parity-for-a-model-in-int8.md) Parity for a model in int8
 
-## Bugs: deadlines
-- [311](311-a-partial-batch-after-a-freeze.md) A partial batch was answered after a freeze
-- [312](312-pipelined-requests.md) Pipelined requests were answered late, and dropped at SIGTERM
-- [313](313-a-streams-late-answers.md) A stream answered late if a message had no id, or was compressed
-- [314](314-a-pause-on-a-unix-socket.md) A proxy on a Unix socket answered late after a pause
-- [315](315-short-pauses.md) gRPC was answered late after a short pause
-- [316](316-deadline-said-untruly.md) Fresh gRPC calls were refused as `deadline`
-- [317](317-a-waking-frontend-still-refuses-late.md) A waking frontend still refuses its backlog late
-- [318](318-late-refusals-under-load.md) Refusals came late beside compressed bodies, at the start, and in overload
-- [319](319-timeouts-that-were-missed.md) Two ways to lose a `timeout`
-- [320](320-a-line-end-after-a-body.md) A line end after a body drew a second response
-- [321](321-a-second-group-after-a-lost-parity.md) A second group after a lost parity
-- [322](322-a-model-named-stats.md) A model named `stats` had no metadata
-- [323](323-a-stream-that-finds-no-memory.md) A stream ended when one message found no memory
+## Phones' photos
+- [3120](3120-filters-that-do-not-antialias.md) Filters that do not antialias
+- [3121](3121-colours-from-planes.md) A HEIC's and an AVIF's colours come from its planes
+- [3122](3122-limits-of-a-decoders-process.md) A decoder's stacks, its clock and its CPU time
+- [3540](3540-a-heic-is-read-twice.md) A HEIC is read twice, and only where it is kept
+- [3541](3541-dav1d-first.md) dav1d goes first, and libaom judges what it declines
+- [3542](3542-a-progressive-jpeg-is-read-once.md) A progressive JPEG is read once
+- [3543](3543-codes-that-webp-decoders-read-differently.md) Codes that WebP's decoders read differently
+- [3920](3920-an-album-is-one-request.md) An album is one request
+- [3921](3921-what-an-app-should-send.md) What an app should send
+- [3922](3922-a-photo-is-resized-as-it-is-decoded.md) A photo is resized as it is decoded
+- [3923](3923-photos-use-every-core.md) Photos use every core, and originals give way
+- [3924](3924-libwebp-in-a-process-that-is-kept.md) libwebp, in a process that is kept
+- [3925](3925-a-heics-tile-is-read-once.md) A HEIC's tile is read once
+- [4200](4200-heics-that-libde265-misreads.md) HEICs that libde265 misreads
+- [4201](4201-a-small-jpeg-in-a-lane.md) A small JPEG in a lane
+- [4202](4202-ffmpeg-for-heics.md) FFmpeg is twice as quick for HEICs, and lets more damage through
+- [4203](4203-originals-take-idle-cores.md) Originals take idle cores
+- [4204](4204-uploads-beside-their-goals.md) Phones' uploads beside their goals
 
-## Bugs: found by attacking the mends
-- [331](331-a-client-can-aim-at-the-canary.md) A client can aim bad requests at the canary
-- [381](381-two-sweeps-at-once.md) Two sweeps at once left a retired bundle in the cache
-- [400](400-a-rollout-took-an-open-requests-version.md) A rollout took an open request's version away
-- [401](401-malformed-requests-rolled-back-a-canary.md) Malformed requests rolled back a sound canary
-- [402](402-one-lost-run-condemned-a-canary.md) One frontend's lost run condemned a canary
-- [403](403-a-rollback-confirmed-as-one-was-given-up.md) A rollback was confirmed as the last one was given up
-- [404](404-a-refused-start-abandoned-a-rollout.md) A refused start abandoned a rollout
-- [405](405-a-promotion-that-was-held-was-confirmed.md) A promotion that was held was confirmed
-- [420](420-an-allocation-that-failed-killed-the-server.md) An allocation that failed killed the server
-- [421](421-near-ties-took-a-healthy-backend-out.md) Near ties took a healthy backend out
-- [422](422-a-full-backend-that-said-503.md) A full backend that said 503 was taken for dead
-- [423](423-an-outvoted-server-came-back-still-wrong.md) An outvoted server came back still wrong
-- [424](424-weights-that-are-no-tensors.md) Weights that are no tensors are not sealed
-- [440](440-progressive-jpeg-cut-at-a-marker.md) A progressive JPEG that was cut off at a marker got a label
-- [441](441-a-secret-beside-the-model.md) A model could take in a secret that lay beside it
-- [442](442-download-cache-refused.md) A model in Hugging Face's cache was refused
-- [443](443-model-ready-through-a-proxy.md) A proxy believed a cut-off frontend's `ModelReady`
-- [444](444-a-child-waited-for-its-parents-call.md) A fork's child waited for its parent's call
-- [460](460-a-hard-class-stopped-a-thousand.md) A hard class stopped the reconstructions of a thousand
-- [461](461-an-ordinary-fault-starved-a-tenant.md) An ordinary fault starved a tenant for ten minutes
-- [462](462-copies-showed-what-others-had-sent.md) Copies showed what another tenant had sent
-- [490](490-long-heads-and-refused-calls-took-memory.md) Long heads and refused calls took gigabytes
-- [491](491-a-burst-of-small-calls-ended-a-connection.md) A burst of small calls ended an honest connection
-- [492](492-a-refused-answer-was-counted-as-answered.md) An answer that was refused as it left was counted as answered
-- [494](494-the-gate-and-the-pulse-could-end-silently.md) The gate and the pulse could end silently
-- [513](513-a-503-hid-a-wrong-parity-model.md) A 503 hid a wrong parity model
-- [514](514-strangers-took-the-room-for-long-heads.md) Strangers took the room for long heads
-- [515](515-some-text-passed-for-weights.md) Some text passed for weights
+## Tuning, buckets and installing
+- [4300](4300-tuning.md) Tuning, and the sizes of a fleet
+- [4301](4301-hints.md) Hints that work when pasted
+- [4302](4302-zero-shot.md) Zero-shot labels
+- [4350](4350-photos-in-a-bucket.md) Photos and models in a bucket
+- [4351](4351-openapi.md) A description of the HTTP routes
+- [4352](4352-installing-without-cuda.md) Installing without CUDA
+- [4640](4640-advised-fleets.md) Advised fleets, run at the asked rate
+- [4641](4641-zero-shot-labels-timed.md) New zero-shot labels, timed through to an answer
 
-## Bugs: what was left open, and what attacking those mends found
-- [520](520-refilling-is-asked-for-by-name.md) `deploy` confirmed into an empty mount point, or another bucket
-- [521](521-a-withdrawal-reaches-servers-that-are-cut-off.md) A frontend and servers that were all cut off served a withdrawn version
-- [522](522-a-canarys-miss-gets-a-retrial.md) Hopeless requests rolled back a sound canary
-- [523](523-a-move-waits-for-absent-frontends.md) A move stranded a quiet frontend that was cut off
-- [524](524-an-undeploy-that-lost-its-confirmation.md) An `undeploy` that lost its confirmation wiped later settings
-- [525](525-a-late-write-left-an-old-report.md) A late write could leave a node's old report in the store
-- [526](526-undeploy-checked-the-wrong-successor.md) `undeploy` moved traffic to a version that it had not checked
-- [527](527-settings-outlived-a-second-undeploy.md) Settings outlived a second `undeploy` by release 0.2
-- [528](528-a-request-that-was-still-being-parsed.md) A rollout did not wait for a request that was still being parsed
-- [530](530-a-canary-starved-the-old-version.md) A canary that answered nothing was promoted
-- [540](540-an-outvoted-server-is-shunned.md) An outvoted server answered again before it was borne out
-- [541](541-collected-outputs-were-never-compared.md) Collected outputs were never compared
-- [542](542-an-input-that-turned-harmful.md) An input that turned harmful was trusted for ten seconds
-- [543](543-the-largest-tenants-first-batch.md) The largest tenant's first batch reached every server
-- [544](544-copies-at-several-frontends.md) Copies at several frontends cannot share four servers
-- [545](545-a-flood-pushed-out-kept-outputs.md) A tenant's flood pushed out the others' kept outputs
-- [546](546-two-promises-that-conflict.md) A lone input in a long outage: two promises conflict
-- [547](547-whole-copies-kept-a-fleet-late.md) Whole copies kept a fleet late long after its overload
-- [548](548-a-fence-set-in-an-outage.md) A fence that was set in an outage starved its tenant
-- [549](549-a-patient-query-stayed-on-a-frozen-server.md) A patient query stayed on a frozen server
-- [550](550-a-frontend-lacked-racks.md) A frontend lacked racks that the fleet had
-- [551](551-a-server-that-was-listed-twice.md) A server that was listed twice ran two of a group
-- [552](552-good-groups-put-off-every-check.md) Good groups put off every check of what was served
-- [553](553-smaller-jobs-that-could-not-be-used.md) Smaller jobs that could not be used crowded out exact answers
-- [554](554-a-suspension-on-an-uneven-network.md) After a suspension, an uneven network kept every job late
-- [560](560-the-hasty-go-first-after-a-freeze.md) After a freeze, hasty requests waited behind the whole backlog
-- [561](561-refusals-at-sight.md) Refusals were late as soon as a frontend was overloaded
-- [562](562-finished-work-starved.md) Work that a worker had finished starved behind a busy thread
-- [563](563-a-proxy-listened-too-soon.md) A starting proxy took connections before it read them
-- [564](564-a-pipeline-keeps-its-order.md) A pipelined request's refusal still waits behind a patient one
-- [565](565-a-stream-waited-for-its-connection.md) A saturated stream's refusals fell behind its messages
-- [580](580-connections-held-what-nobody-counted.md) Connections held memory that nobody counted
-- [581](581-old-bursts-kept-the-room-for-heads.md) Old bursts of refusals kept the room for long heads
-- [582](582-the-oldest-stranger-makes-room.md) Strangers had a tenant's first long head refused
-- [583](583-a-proxy-read-a-strangers-body.md) A proxy read a stranger's body, and kept a revoked token's streams
-- [584](584-a-proxy-did-not-count-its-refusals.md) A proxy did not count its own refusals
-- [585](585-strangers-took-the-thread-by-reconnecting.md) Strangers took the thread by connecting again and again
-- [586](586-a-line-end-lent-its-stamp.md) A line end behind a request made it look fresh
-- [587](587-a-revoked-token-kept-its-connections.md) A revoked token kept its connections and calls
-- [588](588-parameters-that-were-still-overlooked.md) Parameters that were still overlooked
-- [600](600-operators-are-sealed-too.md) Operators were outside the seal
-- [601](601-a-model-that-writes-to-its-weights.md) A model that writes to its weights was never answered
-- [602](602-weights-that-change-in-a-running-backend.md) Weights that change in a running backend
-- [603](603-a-random-model-was-never-checked.md) A random model was never checked
-- [604](604-triton-ignored-a-second-upload.md) Triton ignored a second upload
-- [605](605-a-mended-backend-was-convicted-again.md) A mended backend was convicted again
-- [606](606-a-full-triton-put-inputs-in-quarantine.md) A full Triton put good inputs in quarantine
-- [620](620-zeros-stood-in-for-a-photos-end.md) Zeros stood in for the end of a photo
-- [621](621-a-binary-secret-beside-the-model.md) A model could take in a binary key that lay beside it
-- [622](622-a-child-waited-among-futures.md) A fork's child waited among futures for its parent's call
-- [623](623-accuracy-against-folders-out-of-order.md) Accuracy was measured against folders that were out of order
-- [624](624-the-client-dropped-what-it-was-asked.md) The Python client sent its token less safely than it was asked to
-- [625](625-a-callback-hung-the-client.md) A callback could hang the Python client for good
-- [626](626-a-webp-got-room-for-partitions-it-lacked.md) A WebP got room for partitions that it lacked
-- [627](627-an-idle-node-kept-waking.md) An idle node kept waking
-- [628](628-a-busy-frontend-condemned-a-sound-canary.md) A frontend that was often paused condemned a sound canary
-- [640](640-a-preloaded-allocator-crashed-the-server.md) A preloaded allocator crashed the server
-- [641](641-a-late-draw-passed-for-damage.md) A late draw passed for damage
-- [642](642-tritons-behind-a-balancer.md) Tritons behind a balancer served nothing
-- [643](643-a-gateway-hid-the-statistics.md) A gateway that hid the statistics stopped a load
-- [644](644-a-batch-queued-to-be-compared.md) A batch queued up to be compared
-- [645](645-an-honest-dropout-was-taken-for-wrong.md) An honest dropout was taken for wrong
-- [660](660-a-parameter-on-a-tensor.md) A parameter on a tensor itself was skipped
-- [661](661-the-word-timeout-elsewhere.md) The word `timeout` elsewhere in a body was believed
-- [662](662-unknown-while-its-frontend-was-frozen.md) A proxy called a model unknown while its frontend was frozen
-- [663](663-gzip-bombs-at-a-proxy.md) Gzip bombs took a proxy past half a gibibyte
-- [664](664-strangers-at-a-proxy.md) Strangers had all of a proxy's places and time
-- [665](665-a-flood-still-delays-newcomers.md) A flood of strangers still delays newcomers and probes
-- [666](666-tls-hid-what-lent-its-stamp.md) Bytes that TLS hid made a request look fresh
-- [680](680-a-recall-took-out-a-current-version.md) A recall took out a version that was current
-- [681](681-doubt-about-the-dead.md) Dead nodes failed `rollback` and `undeploy`, with no way out
-- [682](682-one-older-release-dropped-what-another-set.md) Release 0.2 dropped a `--most-rebuilt` that `8b21706` had set
-- [683](683-a-canary-whose-misses-were-all-excused.md) A canary whose misses were all excused was promoted
-- [700](700-trials-hid-a-wrong-server.md) A server on trial hid another that was wrong
-- [701](701-verdicts-left-no-server.md) Verdicts left no server, for ever
-- [702](702-rebuilt-from-a-culprits-output.md) An answer was rebuilt from an outvoted server's output
-- [703](703-what-verdicts-still-get-wrong.md) What verdicts still get wrong
-- [704](704-a-batchs-parity-takes-its-rows-lanes.md) A batch's parity takes the lanes that its last rows need
-- [705](705-a-server-crashed-as-it-stopped.md) A server now and then crashed as it stopped
-- [720](720-a-draining-burst-was-taken-for-overload.md) A burst that was draining was taken for overload
-- [721](721-another-objects-parameters.md) Another object's `parameters` got a patient request refused
-- [629](629-a-server-that-gave-up-failed-good-inputs.md) A server that gave up failed good inputs as it ended
-- [630](630-a-closed-link-took-a-patient-query.md) A link that the frontend closed took a patient query with it
-- [752](752-an-undeployed-model-stayed-unavailable.md) A proxy called an undeployed model `unavailable` for ever
-- [753](753-made-up-tokens-took-a-proxys-calls.md) Made-up tokens took all of a proxy's calls
-- [754](754-two-that-are-wrong-alike.md) Two servers that are wrong alike can bear each other out
-- [755](755-timeouts-that-are-seldom-met.md) Timeouts that are seldom met roll back a sound canary
-- [756](756-more-that-passed-for-a-timeout.md) More that passed for a request's `timeout`
+## Measuring releases 0.4 to 0.6
+- [1801](1801-what-workers-cost-a-quick-model.md) What workers cost a quick model
+- [1842](1842-kestrel-with-six-cores-a-rack.md) Kestrel at full size, with six cores a rack
+- [1843](1843-kestrel-with-more-cores.md) Kestrel at full size, with more cores for the racks
+- [1860](1860-the-injected-delay-workloads-in-release-0.3.md) The injected-delay workloads in release 0.3
+- [1861](1861-the-real-job-in-release-0.4.md) The real job in release 0.4
+- [1920](1920-what-a-frontend-spends.md) What a frontend spends
+- [1921](1921-a-large-upload-by-grpc.md) A large upload by gRPC
+- [3240](3240-a-switch-for-real-packets.md) A switch for real packets
+- [3241](3241-counting-retries-and-kinds.md) Counting retries, kinds of upload and slowed models
+- [3380](3380-what-the-fixes-cost-on-the-real-job.md) What the fixes cost on the real job
+- [3400](3400-a-peer-worth-beating.md) A peer worth beating
+- [3401](3401-when-a-rate-has-held.md) When a rate has held
+- [3831](3831-bytes-and-stolen-cpu-in-the-simulator.md) Bytes and stolen CPU in the simulator
+- [3970](3970-twelve-machines.md) Twelve machines
+- [4001](4001-the-simulator-beside-real-runs.md) The simulator beside real runs
+- [4153](4153-the-first-figures-for-capacity.md) The first figures for capacity
+- [4400](4400-a-quarter-of-kestrel.md) A quarter of Kestrel
+- [4401](4401-where-the-time-goes.md) Where the time goes
+- [4402](4402-where-the-time-goes-afterwards.md) Where the time goes, after the changes to proxies, the scheduler and the decoder
+- [4540](4540-a-starved-proxy.md) What a starved proxy loses by itself
+- [4541](4541-a-cold-start.md) A cold start
+- [4542](4542-what-one-proxy-and-one-frontend-carry.md) What one proxy and one frontend carry
+- [4700](4700-all-of-kestrel.md) All of Kestrel, and twelve machines again
+- [4701](4701-the-earlier-pages-for-many-machines.md) The pages for many machines, before those runs
+- [4702](4702-where-the-time-goes-at-full-size.md) Where the time goes at full size
 
-## Bugs: the last that were open, and further attacks
-- [760](760-a-slow-network-kept-a-model-untimed.md) A slow network kept a model from being timed
-- [761](761-a-batch-that-did-not-end-drew-queries.md) A server whose batch did not end drew queries
-- [762](762-a-patient-query-asked-each-server-once.md) A patient query asked each server only once
-- [763](763-good-groups-hid-checks-that-failed.md) Good groups hid that checks came to nothing
-- [764](764-a-short-suspension-on-an-uneven-network.md) A short suspension on an uneven network kept every job late
-- [765](765-a-forgotten-answer-showed-what-another-had-sent.md) A forgotten answer showed what another tenant had sent
-- [766](766-a-penned-tenant-ended-each-lone-server.md) A penned tenant ended each server that came back alone
-- [780](780-a-killed-deploy-kept-its-place.md) A `deploy` that was killed kept its model's place
-- [781](781-a-member-that-the-address-did-not-name.md) `deploy` confirmed on an etcd with a member that loses writes
-- [782](782-nodes-were-forgotten-after-a-day.md) Nodes that were cut off for a day were forgotten
-- [800](800-dispatching-held-the-thread.md) Dispatching held the thread while hasty requests waited
-- [801](801-the-gate-kept-requests-past-their-deadline.md) The gate kept requests past their deadline, with no overload
-- [802](802-strikes-were-sorted-ten-times-a-second.md) All strikes were sorted ten times a second
-- [803](803-a-waking-frontend-did-too-much-first.md) A waking frontend did too much before its hasty requests
-- [804](804-a-first-request-waited-for-handshakes.md) A connection's first request waited for the thread of handshakes
-- [805](805-a-door-paused-just-after-it-listened.md) A door paused just after it began to listen
-- [806](806-late-refusals-stayed-late.md) Once refusals were late, they stayed late
-- [807](807-a-job-that-was-overtaken.md) Compressed bodies were refused late
-- [820](820-a-crowd-closed-anothers-few-connections.md) One tenant's crowd closed another's few connections first
-- [821](821-a-timeout-behind-an-unknown-field.md) A proxy missed a `timeout` behind an unknown field
-- [822](822-bodies-that-unpack-to-nothing.md) Bodies that unpack to nothing held up a proxy's small ones
-- [823](823-an-upgrades-body-was-taken-for-frames.md) The body of an upgrade was taken for a proxy's frames
-- [824](824-retry-later-for-what-could-never-fit.md) A body that could never fit was told to retry
-- [826](826-one-tenants-spellings.md) One tenant's spellings made a proxy forget everyone's tokens
-- [840](840-a-change-that-a-model-makes-itself.md) A model that changes itself never loaded, or was not sealed
-- [841](841-the-runtimes-code-was-outside-the-seal.md) The runtime's code was outside the seal
-- [842](842-checks-took-a-shared-core.md) Checks took a quarter of a shared core, or more
-- [843](843-a-gateway-hung-up-on-the-statistics.md) A gateway that hung up on the statistics stopped a load
-- [860](860-damage-passed-for-a-models-own-change.md) Damage passed for a model's own change
-- [861](861-a-draw-by-chance-passed-for-damage.md) A draw by chance passed for damage
-- [862](862-stray-bytes-passed-for-an-unread-end.md) Stray bytes passed for an unread end
-- [863](863-quantised-weights-passed-for-text.md) Quantised weights passed for text
-- [875](875-endless-senders-held-up-handshakes.md) Forty endless senders held up every handshake from their address
-- [876](876-a-hidden-record-behind-a-first-request.md) A hidden record behind a first request lent it its stamp
-- [877](877-a-proxy-missed-a-timeout-behind-a-group.md) A proxy missed a `timeout` behind a group, or hundreds of numbers
-- [878](878-an-array-passed-for-a-request.md) An array passed for a request
-- [890](890-a-canary-that-missed-in-bursts-was-promoted.md) A canary that missed in bursts was promoted
-- [891](891-a-server-that-answered-was-forgotten.md) `--forget-absent` forgot a server that answered
-- [892](892-one-changed-trace-kept-the-others.md) One trace that changed kept the others from being forgotten
-- [893](893-the-recall-key-gave-away-a-short-token.md) The key for recalls let a member guess a short admin token
-- [894](894-a-load-stayed-at-the-lowest-priority.md) A load stayed at the lowest priority, and lost its probes
-- [905](905-a-wrong-server-answered-when-the-others-fell.md) A wrong server answered when the others fell
-- [906](906-lost-verdicts-drained-a-fleet.md) Verdicts whose frontends had gone drained a fleet
-- [907](907-redundancy-on-servers-that-slow-as-they-fill.md) Redundancy does harm on small servers that slow as they fill
-- [920](920-a-hasty-flood-got-others-refused.md) A flood of hasty requests got ordinary ones refused
-- [935](935-wrong-servers-became-the-majority.md) Wrong servers became the majority when sound ones left
-- [936](936-an-acquittal-was-lost-with-its-link.md) An acquittal was lost with its link
-- [937](937-limits-of-verdicts-that-had-no-test.md) Limits of verdicts that had no test
-- [945](945-a-fresh-copy-hung-unwatched.md) A fresh copy hung, and nothing watched it
-- [946](946-a-long-secret-in-latin-1.md) A long secret in Latin-1 passed for weights
-- [947](947-advice-left-out-the-second-decoding.md) An advised timeout left out the second decoding
-- [955](955-what-followed-a-hidden-record-excused-it.md) What followed a hidden record excused it
-- [956](956-a-false-start-looked-fresh.md) A request that made a false start looked fresh
-- [957](957-undeployed-names-kept-a-frontend-from-the-store.md) Undeployed names kept a frontend from the store
-- [965](965-a-firewall-that-rejects.md) A firewall that rejects makes a live node look dead
-- [966](966-draws-stayed-at-the-lowest-priority.md) A random model's draws stayed at the lowest priority
-- [983](983-undeploy-forgot-who-served-before.md) `undeploy` forgot which version had served before
-- [985](985-an-acquittal-cleared-another-inputs-verdict.md) An acquittal cleared another input's verdict
-- [995](995-a-query-waited-for-a-probes-fresh-copy.md) A query waited for a probe's fresh copy
-- [996](996-an-endless-input-was-run-again.md) An endless input was run again in every fresh copy
-- [997](997-a-models-cost-took-in-the-wait-for-a-core.md) A model's cost took in the wait for a core
-- [1005](1005-an-older-release-drops-who-served-before.md) An older release drops which versions served before
-- [1010](1010-our-own-queue-passed-for-a-deadline.md) A frontend's own queue passed for a deadline
-- [1015](1015-absent-servers-let-a-wrong-one-back.md) Absent servers let a wrong one back
-- [1016](1016-a-charge-was-lost-for-want-of-room.md) A charge was lost for want of room
-- [1017](1017-an-appeal-earns-no-strike.md) An appeal earned no strike
-- [1020](1020-a-test-of-rollouts-failed-once.md) A test of rollouts failed once
-
-## Bugs: found by independent checks, and by attacks on the mends
-
-- [1030](1030-an-acquittal-outlasted-its-majority.md) An acquittal outlasted its majority
-- [1031](1031-an-old-acquittal-ended-a-new-charge.md) An old acquittal ended a new charge
-- [1032](1032-a-mirror-revived-a-rolled-back-version.md) A mirror revived a version that was rolled back
-- [1033](1033-an-unwanted-reconstruction-stopped-a-resend.md) An unwanted reconstruction stopped a re-send
-- [1034](1034-five-seconds-stood-still.md) An idle frontend's five seconds stood still
-- [1035](1035-a-hasty-query-cost-a-patient-one-its-link.md) A hasty query cost a patient one its link
-- [1036](1036-a-backend-fell-back-to-an-older-version.md) A backend fell back to an older version
-- [1037](1037-two-versions-shared-a-batch.md) Two versions shared a batch
-- [1038](1038-a-load-outlasted-its-withdrawal.md) A load outlasted its version's withdrawal
-- [1039](1039-others-used-a-newcomer-before-its-trial.md) Other frontends used a newcomer before its trial
-- [1040](1040-no-room-was-called-a-deadline.md) No room was called a deadline
-- [1050](1050-a-second-deploy-spoilt-the-stored-copy.md) A second `deploy` could spoil the stored copy
-- [1051](1051-classify-moved-after-the-store-was-lost.md) `/classify` went to another model after the store was lost
-- [1052](1052-a-lost-models-next-version-served-at-once.md) The next version of a lost model served with no rollout
-- [1053](1053-a-version-that-a-restore-had-lost-answered-on.md) A version that a restore had lost answered after `undeploy`
-- [1054](1054-configure-confirmed-for-a-cut-off-frontend.md) `configure` confirmed what a cut-off frontend had not heard
-- [1055](1055-a-model-came-before-its-settings.md) A node that reconnected served a model without its settings
-- [1056](1056-a-damaged-record-was-passed-over.md) A node that started passed over a damaged record
-- [1057](1057-a-restore-in-place-left-an-undeploy.md) A restore in place left the sign of an `undeploy`
-- [1058](1058-history-undid-a-restore.md) etcd's history brought back a setting that a restore had removed
-- [1059](1059-a-move-to-servers-that-were-no-home.md) A move was confirmed to servers that were dead or out of reach
-- [1060](1060-a-version-that-kills-its-servers.md) A version that kills the servers which load it
-- [1061](1061-a-rollout-during-a-move-waited-for-the-old-servers.md) A rollout that began during a move waited for the old servers
-- [1070](1070-a-backends-labels-were-never-compared.md) A backend's labels were never compared
-- [1071](1071-a-backend-was-believed-on-a-draw.md) A backend was believed wherever its model drew
-- [1072](1072-two-more-draws-by-chance.md) Two more draws by chance passed for damage
-- [1073](1073-a-hanging-input-was-taken-to-a-second-frontend.md) A hanging input was taken to a second frontend
-- [1074](1074-a-proxys-frames-had-no-checksum.md) A proxy's frames had no checksum
-- [1075](1075-mlserver-batched-unlike-shapes.md) MLServer batched parity queries of unlike shapes
-- [1076](1076-a-cache-answered-the-probes.md) Triton's cache answered the probes
-- [1077](1077-a-frontend-stayed-on-a-mirrored-version.md) A frontend stayed on a version that was only mirrored
-- [1078](1078-a-retrial-hung-three-more-servers.md) A retrial hung three more servers
-- [1079](1079-a-full-audit-log-cost-exact-answers.md) A full audit log cost exact answers
-- [1080](1080-the-same-tensors-meant-something-else.md) The same tensors meant something else
-- [1081](1081-the-tap-hung-up-after-a-pause.md) The survey's tap hung up after a pause
-- [1082](1082-a-hung-mount-froze-every-node.md) A hung mount kept every node from the store
-- [1083](1083-a-bundle-store-was-named-by-a-detour.md) A bundle store was recorded by a detour
-- [1084](1084-each-row-had-a-fence-of-its-own.md) Each row of a request had a fence of its own
-- [1085](1085-a-fence-took-a-groups-rack.md) A fence took a rack that a group needed
-- [1086](1086-a-32nd-of-a-long-timeout.md) A 32nd of any timeout was kept back
-- [1087](1087-a-mirror-compared-places-not-labels.md) A mirror compared places, not labels
-- [1088](1088-up-wrote-over-files-beside-a-store.md) `up` wrote over a user's files beside a store
-- [1089](1089-a-deleted-cache-passed-for-a-bad-bundle.md) A deleted cache passed for a bad bundle
-- [1090](1090-a-node-served-before-it-left-a-trace.md) A node served before it had left a trace
-- [1091](1091-a-loading-server-ignored-its-recall.md) A server that was still loading ignored its recall
-- [1092](1092-a-loopback-address-on-another-machine.md) A frontend on another machine's loopback was taken for dead
-- [1093](1093-an-older-frontend-served-through-an-older-server.md) An older frontend served a withdrawn version through an older server
-- [1094](1094-an-honest-engine-was-put-out-for-its-labels.md) An honest engine was put out of service for its labels
-- [1095](1095-one-loose-label-excused-a-whole-output.md) One loose label excused a whole output
-- [1096](1096-the-cache-of-an-ensembles-step.md) The cache of an ensemble's step answered the probes
-- [1097](1097-a-mirrored-first-row-had-no-fence.md) A mirrored request's first row had no fence
-- [1098](1098-a-tenants-fence-moved-under-its-request.md) A tenant's fence moved under its request
-- [1099](1099-a-wider-window-lost-responses.md) A wider window lost bulk clients their responses
-- [1100](1100-long-messages-ended-a-stream.md) Long messages that found no room ended their stream
-- [1101](1101-a-paused-door-called-its-clients-stalled.md) A paused door called its clients stalled
-- [1102](1102-a-part-of-a-jpeg-came-twice.md) A part of a JPEG came twice
-- [1103](1103-exif-with-a-wrong-magic-number.md) EXIF with a wrong magic number turned a photo
-- [1104](1104-a-scan-for-each-colour-was-too-large.md) A JPEG with a scan for each colour was too large
-- [1105](1105-backed-up-streams-took-their-connections-window.md) Backed-up streams took their connection's window
-- [1110](1110-an-audit-log-kept-an-old-pipe.md) An audit log kept a pipe that had been replaced
-- [1112](1112-a-client-chose-the-labels-that-flip.md) A client chose the labels that flip
-- [1114](1114-hundreds-of-backed-up-connections.md) Hundreds of backed-up connections outgrow their room
-- [1115](1115-an-old-file-got-off-probation.md) An old file got off its probation
-- [1116](1116-waiting-rows-lost-their-fence.md) Rows that waited for their share lost their fence
-- [1117](1117-a-flat-area-hid-a-repeat.md) A flat area hid a later repeat
-- [1118](1118-a-file-took-a-pipes-place.md) A file took the place of an audit log's pipe
-- [1120](1120-a-lowered-share-revived-a-version.md) A lowered share revived a version that was rolled back
-- [1121](1121-a-mirror-waited-out-a-rollback-unchecked.md) A mirror waited out its version's rollback, and was not checked
-- [1122](1122-an-older-server-vouched-for-a-canary.md) An older server vouched for a lost model's canary
-- [1123](1123-other-weights-took-a-lost-versions-name.md) Other weights took a lost version's name and all its traffic
-- [1124](1124-a-stale-node-vouched-for-an-old-version.md) A stale node vouched for a version that had been undeployed
-- [1125](1125-a-rollout-made-a-sound-move-fail.md) A rollout made a sound move fail
-- [1126](1126-a-frontend-on-every-address-never-counted-as-dead.md) A frontend on `0.0.0.0` never counted as dead
-- [1127](1127-a-namesake-erased-a-trace.md) A namesake that never joined erased a trace
-- [1128](1128-configure-passed-over-a-loading-frontend.md) `configure` passed over a frontend that was loading
-- [1129](1129-an-older-server-was-cut-off-with-its-frontend.md) An older server was cut off with its frontend, and nobody missed it
-- [1130](1130-a-lost-models-settings-were-dropped.md) Deploying a lost model again dropped its settings
-- [1131](1131-damaged-settings-passed-for-none.md) Damaged settings passed for none
-- [1132](1132-one-restarting-server-stopped-a-rollout.md) One server that kept restarting stopped a sound rollout
-- [1133](1133-another-containers-loopback-looked-free.md) Live nodes on another container's loopback were taken for dead
-- [1134](1134-sweeps-of-a-hung-mount-took-every-thread.md) Sweeps of a hung mount took every thread
-- [1140](1140-one-paused-juror-quarantined-an-input.md) One paused juror put a good input in quarantine
-- [1141](1141-one-paused-juror-put-off-rehearings.md) One paused juror put off rehearings for five minutes
-- [1142](1142-a-struck-row-put-groups-out-of-step.md) Under `parm`, a struck row put groups out of step
-- [1135](1135-a-stale-node-outvoted-older-ones.md) A stale node outvoted those of another release
-- [1136](1136-a-missing-bundle-hid-a-canary.md) A missing bundle hid a canary
-- [1119](1119-a-sound-jpeg-passed-for-a-repeat.md) A sound progressive JPEG passes for one with a repeat
-
-## Bugs: the checks, and what the mends cost
-- [463](463-two-loosened-tests-of-the-simulator.md) Two loosened tests of the simulator
-- [480](480-the-audit-let-breaches-pass.md) The audit was laxer than the promises
-- [481](481-what-bench-did-not-check.md) `bench` checked neither `digest` nor `confidence`, and excused too much
-- [493](493-the-drill-of-frozen-streams-failed.md) The drill of frozen streams failed on a ping
-- [510](510-the-promises-checked-after-the-mends.md) The promises, checked after the mends
-- [511](511-a-review-of-the-changed-tests-and-the-last-fixes.md) A review of the changed tests, and of the last fixes
-- [512](512-what-the-mends-cost.md) What the mends cost
-- [529](529-three-members-and-three-releases.md) Rollouts on three members of etcd, and among three releases
-- [740](740-the-promises-checked-again.md) The promises, checked again
-- [741](741-what-the-later-mends-cost.md) What the later mends cost
-- [750](750-the-last-changed-tests-judged.md) The last changed tests, judged
-- [767](767-fresh-seeds-again.md) Five thousand more fresh seeds
-- [783](783-commands-killed-raced-and-starved-of-etcd.md) Commands that were killed, raced, and starved of etcd
-- [825](825-a-soak-and-a-search-for-disagreements.md) A soak, odd limits, and a search for disagreements
-- [980](980-the-promises-checked-a-third-time.md) The promises, checked a third time
-- [981](981-the-cost-of-slice-once-more.md) What the mends cost on `slice`, once more
-- [1111](1111-an-open-bug-hid-by-chance.md) An open bug hid by chance
-- [1113](1113-the-changed-checks-read-again.md) The changed checks, read again
-- [1150](1150-the-promises-checked-a-fourth-time.md) The promises, checked a fourth time
-- [1151](1151-what-the-last-mends-cost.md) What the last mends cost
+## Checking releases 0.4 to 0.6
+- [1880](1880-a-manual-of-tasks.md) A manual of tasks
+- [1890](1890-the-audit-with-workers.md) The whole audit, with worker processes
+- [1891](1891-tests-that-share-cores-fairly.md) Tests that share cores fairly
+- [1910](1910-the-promises-checked-before-release.md) The promises, checked before release 0.4
+- [1922](1922-circles-copies-and-names.md) Circles, copies and names
+- [3320](3320-the-new-designs-checked-from-outside.md) The new designs, checked from outside
+- [3340](3340-orders-and-canaries-checked-from-outside.md) Orders and canaries, checked from outside
+- [3381](3381-an-independent-check-of-changed-tests.md) An independent check of changed tests
+- [3600](3600-the-last-fixes-and-two-speed-ups-checked-from-outside.md) The last fixes and two speed-ups, checked from outside
+- [3960](3960-an-independent-check-of-decoders-and-kernels.md) An independent check of the decoders and the kernels
+- [3980](3980-an-independent-check-of-0.6.md) An independent check of files, albums, the scheduler and the arithmetic
+- [4523](4523-a-second-reading-of-readiness-and-changed-tests.md) A second reading of readiness, and of changed tests

@@ -4,8 +4,11 @@ import asyncio
 import io
 import json
 
+import grpc
 import pytest
+import tritonclient.grpc
 from PIL import Image
+from tritonclient.grpc import service_pb2, service_pb2_grpc
 
 from clients import request
 from fleets import DEMO_BUNDLE, frozen, wait_until
@@ -149,3 +152,31 @@ def test_the_client_shrinks_a_photo_as_far_as_all_of_its_models_allow(served):
             client.classify([Image.open(io.BytesIO(large))], shrink=True)[0].scores.tolist()
             == scores
         )
+
+
+def test_over_grpc_the_advice_is_in_the_configuration(served):
+    said = request(served[0], "/v2/models/crop", method="GET")[1]["properties"]
+    said = {name: it for name, it in said.items() if name.startswith("photo_")}
+    with tritonclient.grpc.InferenceServerClient(served[0].grpc) as client:
+        given = client.get_model_config("crop").config.parameters
+        assert {name: it.string_value for name, it in given.items()} == said != {}
+        assert not client.get_model_config("nearest").config.parameters
+
+
+def test_over_grpc_an_album_is_a_stream_in_which_a_bad_photo_spoils_no_other(served):
+    files = [*PHOTOS[:7], PHOTOS[7][:-300], *PHOTOS[8:]]
+    requests = [
+        service_pb2.ModelInferRequest(
+            model_name="fashion",
+            id=str(number),
+            inputs=[{"name": "image", "datatype": "BYTES", "shape": [1]}],
+            raw_input_contents=[len(file).to_bytes(4, "little") + file],
+        )
+        for number, file in enumerate(files)
+    ]
+    with grpc.insecure_channel(served[0].grpc) as channel:
+        stub = service_pb2_grpc.GRPCInferenceServiceStub(channel)
+        replies = {int(it.infer_response.id): it for it in stub.ModelStreamInfer(iter(requests))}
+    assert replies.pop(7).error_message.startswith("bad_input")
+    kinds = [it.infer_response.parameters["kind"].string_param for it in replies.values()]
+    assert kinds == ["exact"] * 29

@@ -10,7 +10,16 @@ import pytest
 from tritonclient.utils import InferenceServerException
 
 from bare_grpc import INFERENCE, BareGrpc, infer_message
-from clients import INFER, Triton, connect, json_request, post_head, read_response, request
+from clients import (
+    INFER,
+    Triton,
+    connect,
+    connect_as_by_ethernet,
+    json_request,
+    post_head,
+    read_response,
+    request,
+)
 from fleets import DEMO_BUNDLE, frozen, wait_until
 from nodes import ANY_PORT
 from proxies import running_proxy
@@ -179,7 +188,10 @@ def test_bulk_clients_keep_their_connections(patient_door, images, connections, 
     with ThreadPoolExecutor(64) as pool, ExitStack() as stack:
         with frozen(server_pid):
             path = f"{INFERENCE}/ModelStreamInfer"
-            clients = [stack.enter_context(BareGrpc(address)) for _ in range(connections)]
+            clients = [
+                stack.enter_context(BareGrpc(address, connect_as_by_ethernet))
+                for _ in range(connections)
+            ]
             sent = [
                 {it.call(path, message, is_last=False): 1 for _ in range(streams)} for it in clients
             ]

@@ -88,7 +88,7 @@ def test_a_bare_model_keeps_all_its_outputs(nodes, images, kind, outputs, reques
 SCALAR = [variants.node("ReduceMax", ["raw"], ["most"], keepdims=0)]
 
 
-def test_so_does_one_whose_output_is_a_scalar(nodes, mlserver, images):
+def test_a_bare_model_keeps_an_output_that_is_a_scalar(nodes, mlserver, images):
     nodes.run("deploy", model := ending_in(nodes.folder / "fashion.onnx", SCALAR, ["most"]))
     mlserver.put("fashion", "1", model)
     mlserver.start()
@@ -335,7 +335,7 @@ def load_as_a_cached_step(triton, name: str, file: Path):
     triton.call(f"/v2/repository/models/{name}/load", {})
 
 
-def test_so_is_an_ensemble_whose_step_has_a_cache(nodes, triton):
+def test_an_ensemble_whose_step_has_a_cache_is_refused(nodes, triton):
     nodes.run("deploy", DEMO_BUNDLE)
     triton.start("--cache-config=local,size=1048576")
     for name in ["model", "parity"]:

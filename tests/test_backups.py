@@ -1,4 +1,4 @@
-"""The recipe for backup and restore in docs/fleet.md, run as it stands there."""
+"""The recipe for backup and restore in docs/recovery.md, run as it stands there."""
 
 import json
 import os
@@ -10,7 +10,7 @@ from clients import INFER, json_request, request
 from etcd import ETCD_PROGRAMS, Etcd
 from fleets import DEMO_BUNDLE, ROOT, SECOND, Oracle
 
-GUIDE = (ROOT / "docs/fleet.md").read_text().split("## Backup and restore")[1]
+GUIDE = (ROOT / "docs/recovery.md").read_text().split("## Backup and restore")[1]
 BACK_UP, RESTORE = re.findall(r"```sh\n(.*?)```", GUIDE, re.DOTALL)[:2]
 
 

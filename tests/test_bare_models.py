@@ -157,7 +157,7 @@ def test_a_taggers_bare_logits_are_not_taken_for_a_classifiers(nodes, tmp_path):
     assert refused.returncode and "`--form tag-logits`" in refused.stderr
 
 
-def test_nor_are_they_as_a_new_version_of_a_classifier(nodes, tmp_path):
+def test_a_new_versions_bare_logits_are_not_taken_for_a_classifiers(nodes, tmp_path):
     model = write_tagger(tmp_path / "m.onnx", "Identity")
     nodes.run("deploy", model, program=RELEASE_0_4)
     assert asks_for_the_form(nodes, model, "--version=2")
@@ -218,7 +218,7 @@ def test_a_bare_version_of_a_classifier_keeps_its_probabilities(nodes, tmp_path)
     assert (after["model_version"], after["scores"]) == ("bare", before["scores"])
 
 
-def test_so_does_a_bundles_own_model(nodes):
+def test_a_bundles_own_model_keeps_its_probabilities_when_deployed_bare(nodes):
     nodes.run("deploy", DEMO_BUNDLE)
     # The manifest beside it says what it is.
     nodes.run("deploy", DEMO_BUNDLE / "model.onnx", "--name=bare")

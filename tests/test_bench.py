@@ -190,8 +190,11 @@ def test_a_bad_workload_is_refused_by_its_key(tmp_path):
 
 
 def test_the_demo_ends_with_a_table_and_a_plot(tmp_path):
-    result = tailcut("demo", workload(tmp_path, duration_s=1), cwd=tmp_path)
+    result = tailcut("demo", workload(tmp_path, duration_s=1), "--turns=2", cwd=tmp_path)
     assert result.returncode == 0, result.stderr
+    turns = re.findall(r"(.*), turn \d of 2", result.stderr)
+    assert turns == ["plain", "re-sending", "with parity", "re-sending", "with parity", "plain"]
+    assert "CPU that the host took" in result.stdout
     assert re.search("plain +re-sending +with parity", result.stdout)
     lines = ElementTree.parse(tmp_path / "demo-latency.svg").findall("{*}polyline")
     assert sum(len(line.get("points").split()) > 100 for line in lines) == 3

@@ -17,10 +17,15 @@ class Flipper(ThreadingTCPServer):
 
     daemon_threads = True
 
-    def __init__(self, frontend: str, link: type[BaseRequestHandler] | None = None):
+    def __init__(self, frontend: str, link=None, buffer_bytes: int | None = None):
         super().__init__(("127.0.0.1", 0), link or Link)
-        self.frontend, self.target = frontend, None
+        self.frontend, self.target, self.buffer_bytes = frontend, None, buffer_bytes
+        self.limit(self.socket)
         threading.Thread(target=self.serve_forever, args=[0.05], daemon=True).start()
+
+    def limit(self, end: socket.socket):
+        if self.buffer_bytes:
+            end.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, self.buffer_bytes)
 
     def __exit__(self, *_):
         self.shutdown()
@@ -30,7 +35,9 @@ class Flipper(ThreadingTCPServer):
 class Link(BaseRequestHandler):
     def handle(self):
         host, port = self.server.frontend.split(":")
-        with socket.create_connection((host, int(port))) as far:
+        with socket.socket() as far:
+            self.server.limit(far)
+            far.connect((host, int(port)))
             threading.Thread(target=self.pass_on, args=[far, self.request], daemon=True).start()
             self.pass_on(self.request, far)
 

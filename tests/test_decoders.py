@@ -2,7 +2,11 @@
 
 import io
 import os
+import signal
+import struct
 import time
+from concurrent.futures import ThreadPoolExecutor
+from itertools import product
 from pathlib import Path
 
 import numpy as np
@@ -12,11 +16,23 @@ from PIL import Image
 from clients import request
 from fleets import DEMO_BUNDLE, wait_until
 from nodes import Nodes
-from test_heif import PHOTO, children, heic, heif_enc, prepared  # noqa: F401
+from test_heif import (  # noqa: F401
+    PHOTO,
+    children,
+    for_new_and_stored_bundles,
+    heic,
+    heif_enc,
+    prepared,
+)
+from test_heif_layouts import box, coded, container
 from test_pixels import picture, saved
 from test_recipes import saved_model, timm
 
 PATIENT = "/classify?timeout=60000000&top=1000"
+PATCHES = np.random.default_rng(0).integers(60, 200, (6, 8, 3), np.uint8)
+SMOOTH = Image.fromarray(PATCHES).resize((256, 192), Image.Resampling.BICUBIC)
+FULL_COLOUR = ["-q", "60", "-p", "chroma=444", "-p", "preset=fast"]
+PLANES = ["LUMA", "CHROMAU", "CHROMAV"]
 
 
 @pytest.fixture(scope="module")
@@ -92,20 +108,79 @@ def test_a_decoder_is_ended_once_its_photo_has_been_refused(nodes, tmp_path):
 @pytest.fixture
 def full_colour(heic):  # noqa: F811
     """A smooth photo and its HEIC, whose large blocks of colour use the default scaling lists."""
-    patches = np.random.default_rng(0).integers(60, 200, (6, 8, 3), np.uint8)
-    photo = Image.fromarray(patches).resize((256, 192), Image.Resampling.BICUBIC)
-    flags = ["-q", "60", "-p", "chroma=444", "-p", "preset=fast", "-p", "x265:scaling-list=default"]
-    return photo, heic(photo, *flags)
+    return SMOOTH, heic(SMOOTH, *FULL_COLOUR, "-p", "x265:scaling-list=default")
 
 
+@for_new_and_stored_bundles
 def test_a_heic_in_full_colour_with_the_default_scaling_lists_has_its_own_colours(
-    full_colour, tmp_path
+    full_colour, tmp_path, colours
 ):
     photo, file = full_colour
-    ours, source = prepared(tmp_path, [file, saved("PNG", photo)])
+    ours, source = prepared(tmp_path, [file, saved("PNG", photo)], colours)
     assert np.abs(ours.astype(int) - source).mean() < 2
+
+
+def scaling_lists(path: Path, large_colours: int) -> list[str]:
+    """Flags for lists whose factors are 20, but for those of large blocks of colour."""
+    lines = []
+    for side, use, plane in product([4, 8, 16, 32], ["INTRA", "INTER"], PLANES):
+        name = f"{use}{side}X{side}_{plane}"
+        factor = large_colours if side >= 16 and plane != "LUMA" else 20
+        # x265 writes a wrong reference if its two largest lists are equal.
+        factor += use == "INTER"
+        lines += [f"{name} =", f"{factor}," * min(side, 8) ** 2, f"{name}_DC =", str(factor)]
+    path.write_text("\n".join(lines) + "\n")
+    return ["-p", f"x265:scaling-list={path}"]
+
+
+@for_new_and_stored_bundles
+def test_a_heic_with_scaling_lists_of_its_own_has_its_own_colours_or_none(heic, tmp_path, colours):  # noqa: F811
+    even, odd = (scaling_lists(tmp_path / f"{it}.txt", it) for it in (20, 60))
+    halved = [it.replace("444", "420") for it in FULL_COLOUR]
+    flags = [FULL_COLOUR + odd, FULL_COLOUR + even, halved + odd]
+    files = [saved("PNG", SMOOTH), *(heic(SMOOTH, *it) for it in flags)]
+    source, misread, *others = prepared(tmp_path, files, colours)
+    assert misread is None
+    assert all(np.abs(it.astype(int) - source).mean() < 2 for it in others)
+
+
+def test_an_overlay_that_libheif_would_misread_is_answered_rightly_or_refused(fleet, full_colour):
+    size = struct.pack(">II", *SMOOTH.size)
+    overlay = b"iovl", [box(b"ispe", size)], bytes(10) + struct.pack(">4H", *SMOOTH.size, 0, 0)
+    file = container([overlay, coded(full_colour[1])], [(b"dimg", 1, [2])])
+    status, body = request(fleet, PATIENT, file)
+    if status == 200:
+        # This release of libde265 has no such fault.
+        plain = request(fleet, PATIENT, full_colour[1])[1]
+        assert np.allclose(body["scores"], plain["scores"], atol=0.01)
+    else:
+        assert status == 400 and "save it in 4:2:0, or send a JPEG" in body["error"]
 
 
 def test_a_heics_pixels_do_not_depend_on_the_photos_before_it(full_colour, heic, tmp_path):  # noqa: F811
     files = [full_colour[1], heic(Image.open(PHOTO).resize((300, 200)))] * 20
     assert len({row.tobytes() for row in prepared(tmp_path, files, "libheif")}) == 2
+
+
+@pytest.mark.parametrize(("seconds", "policy"), [(8, os.SCHED_IDLE), (55, os.SCHED_OTHER)])
+def test_an_original_keeps_off_busy_cores_unless_it_has_time_to_finish_on_them(
+    nodes, tmp_path, seconds, policy
+):
+    # Its decoder waits for ever as it opens this pipe, by when it has been given the file.
+    os.mkfifo(tmp_path / "libheif.so.1")
+    nodes.run("deploy", DEMO_BUNDLE)
+    nodes.server().ready()
+    nodes.environment["LD_LIBRARY_PATH"] = str(tmp_path)
+    fleet, file = nodes.frontend(), saved("AVIF", Image.new("L", (7000, 6000)), speed=10)
+
+    def waiting() -> int | None:
+        for child in children(*fleet.pids("frontends")):
+            if Path(f"/proc/{child}/wchan").read_text() == "wait_for_partner":
+                return child
+
+    with ThreadPoolExecutor() as pool:
+        pool.submit(request, fleet, f"/classify?timeout={seconds}000000", file)
+        child = wait_until(waiting, "its decoder")
+        found = os.sched_getscheduler(child)
+        os.kill(child, signal.SIGKILL)
+    assert found == policy

@@ -3,6 +3,7 @@
 import io
 import itertools
 import json
+import re
 import subprocess
 import time
 from collections import Counter
@@ -56,7 +57,7 @@ def check(fleet, told: Counter, causes: set[str], advice: str) -> str:
     counted = json.loads(status(fleet, "--json"))["traffic"]["per_second"]
     assert sum(counted["missed_by"].get(it, 0) for it in causes) > 0.8 * counted["missed"]
     assert sum(told[it] for it in causes) > 0.8 * misses(told)
-    assert advice in text.splitlines()[-1]
+    assert re.search(advice, text.splitlines()[-1])
     return text
 
 
@@ -97,7 +98,7 @@ def test_too_few_servers(start_fleet, query):
     fleet = start_fleet(deadline_ms=1000, median_ms=300, lanes=1)
     with asking(fleet, 32, INFER, query) as told:
         wait_until(lambda: told[None] > 60, "the servers to be kept busy")
-        check(fleet, told, {"no_room", "server_queue"}, "Add servers")
+        check(fleet, told, {"no_room", "server_queue"}, r"Add \d+ server")
 
 
 @pytest.mark.parametrize(

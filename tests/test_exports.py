@@ -79,7 +79,7 @@ def test_scores_in_8_bits_give_labels_if_a_flag_names_them(nodes, tmp_path, gree
     np.testing.assert_allclose(answer["scores"], odds / odds.sum(), atol=1 / 256)
 
 
-def test_such_a_model_is_trained_too(nodes, tmp_path, green):
+def test_a_model_with_scores_in_8_bits_can_be_trained(nodes, tmp_path, green):
     (data := tmp_path / "data").mkdir()
     for number, colour in enumerate(np.random.default_rng(0).integers(0, 256, (120, 3))):
         Image.new("RGB", (8, 8), tuple(colour)).save(data / f"{number}.png")

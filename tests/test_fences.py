@@ -122,7 +122,7 @@ def test_a_server_that_a_fresh_load_mends_needs_no_operator_and_no_accuser(nodes
     assert set(ask_until_it_serves(wrong, second)) == RIGHT and not fences(nodes)
 
 
-def test_so_it_does_if_the_input_has_over_4_mb(nodes, deployed):
+def test_a_fresh_load_mends_a_server_though_the_disputed_input_has_over_4_mb(nodes, deployed):
     class MendedByALoad(Meddler):
         checks = 0
 
@@ -309,7 +309,7 @@ def test_a_fleet_on_one_machine_loses_only_the_wrong_server(nodes, deployed):
     assert all(set(ask_until_it_serves(server, frontend)) == RIGHT for server in sound)
 
 
-def test_so_it_does_when_that_is_replaced_under_another_name(nodes, deployed):
+def test_a_fleet_on_one_machine_loses_only_the_wrong_server_though_it_is_renamed(nodes, deployed):
     wrong = start(nodes, "node", Meddler(by=99), "--name=pod-a")
     for _ in range(4):
         start(nodes, "node")
@@ -349,7 +349,7 @@ def test_a_wrong_server_is_found_though_it_is_alone_in_its_class(nodes, deployed
     assert all(set(ask_until_it_serves(server, frontend)) == RIGHT for server in sound)
 
 
-def test_so_it_is_if_it_is_only_slightly_wrong(nodes, deployed):
+def test_a_slightly_wrong_server_is_found_though_it_is_alone_in_its_class(nodes, deployed):
     start(nodes, "rare", Meddler(by=0.001), "--inference-threads=2")
     start_sound(nodes, 1)
     wait_for_links(frontend := nodes.frontend(), 2)
@@ -359,7 +359,7 @@ def test_so_it_is_if_it_is_only_slightly_wrong(nodes, deployed):
     assert checks(frontend, "differed") > 0
 
 
-def test_so_are_two_that_are_wrong_alike_in_a_class_of_their_own(nodes, deployed):
+def test_two_servers_that_are_wrong_alike_in_a_class_of_their_own_are_found(nodes, deployed):
     for machine in ["rare", "twin"]:
         start(nodes, machine, Meddler(by=0.5), "--inference-threads=2")
     sound, frontend = start_sound(nodes, 4), nodes.frontend()
@@ -499,7 +499,7 @@ def test_past_a_fifth_of_the_fleet_a_wrong_server_raises_an_alert_and_stays_out(
     wait_until(lambda: frontend_metric(frontends[0], **suspended) == 2, "the alert's metric")
 
 
-def test_so_it_does_in_a_class_that_does_not_repeat_itself_to_the_bit(nodes, deployed):
+def test_past_a_fifth_of_the_fleet_wrong_servers_stay_out_where_bits_may_vary(nodes, deployed):
     for index in range(5):
         meddler = WrongOnLabels(*range(index, 10, 3)) if index < 3 else None
         start(nodes, f"m{index}", meddler, "--inference-threads=2")

@@ -1,14 +1,18 @@
 """Commands give a model's time beside its deadline, and what to do if it does not fit."""
 
+import json
 import re
 import shlex
+from pathlib import Path
 
 import pytest
 
 from clients import INFER, json_request, request
 from fleets import DEMO_BUNDLE, copy_of, wait_until
+from tailcut.train import train
 from tailcut.train.timing import beside_deadline
 from test_bench import tailcut, workload
+from test_train_derived import SCALING, Mobile, export, paint
 
 
 def test_deploy_gives_the_time_and_a_command_that_mends_it(nodes):
@@ -33,8 +37,8 @@ def test_status_gives_the_time_and_a_command_that_mends_it(start_fleet, images):
 
     takes_ms, command = wait_until(advised, "the model's time").groups()
     assert int(takes_ms) > 100
-    assert tailcut(*shlex.split(command), store).returncode == 0
-    assert f"ms of a {command.split()[-1]} ms deadline\n" in tailcut("status", store).stdout
+    assert tailcut(*shlex.split(command)).returncode == 0
+    assert f"ms of a {command.split()[-2]} ms deadline\n" in tailcut("status", store).stdout
 
 
 @pytest.mark.parametrize(
@@ -63,7 +67,21 @@ def test_plan_takes_the_time_in_int8_from_the_bundle(tmp_path, measured, said):
 
 
 def test_train_gives_the_time_and_what_mends_it():
-    assert beside_deadline("m", 12, None).endswith("takes 12 ms of the default 60 ms deadline.")
-    assert "`--serve int8`, which should take about 24 ms" in beside_deadline("m", 80, 0.3)
-    assert "`tailcut configure m --default-deadline-ms 170`" in beside_deadline("m", 41, 1)
-    assert "may take as little as 24 ms" in beside_deadline("m", 80, None)
+    assert beside_deadline(12, "X").endswith("takes 12 ms of the default 60 ms deadline.")
+    assert "several cores.\nhint: `X` finds a quicker way" in beside_deadline(31, "X")
+
+
+def test_trains_hint_for_a_slow_model_works_when_pasted(tmp_path, monkeypatch):
+    monkeypatch.setattr("tailcut.train.timing.DEFAULT_DEADLINE_MS", 0)
+    (photos := tmp_path / "my photos").mkdir()
+    model, out = export(tmp_path, Mobile()), tmp_path / "out"
+    report = train(model, paint(photos, 32, 32), out, weights="none", name="m", **SCALING)
+    command = shlex.split(re.search(r"hint: `tailcut (tune .*)`", report.timing)[1])
+    # No machine is too slow for this deadline.
+    done = tailcut(*command, "--deadline-ms=20000", "--rate=5", "--minutes=1")
+    assert done.returncode == 0, done.stderr
+    first, tuned = (
+        json.loads(Path(f"{x}/manifest.json").read_text()) for x in [out, f"{out}-tuned"]
+    )
+    assert (tuned["model"], tuned["input"]) == ("m", first["input"])
+    assert tuned["version"] != first["version"]

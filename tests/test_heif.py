@@ -116,7 +116,7 @@ def test_a_file_that_is_cut_off_is_refused_and_no_mangled_one_ends_the_caller(
 
 
 @for_new_and_stored_bundles
-def test_one_whose_data_does_not_end_with_its_picture_is_refused(heic, tmp_path, colours):
+def test_a_file_whose_data_does_not_end_with_its_picture_is_refused(heic, tmp_path, colours):
     pixels = np.random.default_rng(0).integers(0, 256, (192, 256, 3), np.uint8)
     Image.fromarray(pixels).save(avif := io.BytesIO(), "AVIF", speed=10)
     for whole in (heic(Image.fromarray(pixels)), avif.getvalue()):

@@ -108,7 +108,7 @@ def test_a_grey_avif_is_not_washed_out(tmp_path, colours, range, description):
 @pytest.mark.parametrize("mode", ["L", "RGB"])
 @pytest.mark.parametrize("flag", [None, 0, 0x80])
 @for_new_and_stored_bundles
-def test_nor_is_a_heic_whose_stream_says_that_its_range_is_limited(
+def test_a_heic_whose_stream_says_that_its_range_is_limited_is_not_washed_out(
     heic,  # noqa: F811
     tmp_path,
     colours,

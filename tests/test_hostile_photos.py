@@ -285,7 +285,7 @@ def test_a_jpeg_in_which_a_part_came_twice_is_refused(fleet, options):
         assert request(fleet, PATIENT, whole[: at + 4096] + whole[at:])[0] == 400, at
 
 
-def test_so_is_one_whose_flat_area_came_twice(fleet):
+def test_a_jpeg_whose_flat_area_came_twice_is_refused(fleet):
     sky = picture().resize((4000, 3000))
     sky.paste("white", (0, 0, 4000, 1200))
     whole = saved("JPEG", sky)
@@ -304,7 +304,7 @@ def test_a_flat_area_hides_no_repeat_after_a_later_restart(fleet):
         assert request(fleet, PATIENT, whole[: at + 4096] + whole[at:])[0] == 400, at
 
 
-def test_nor_is_one_in_which_a_short_part_came_twice_answered(fleet):
+def test_a_jpeg_in_which_a_short_part_came_twice_is_refused(fleet):
     patches = np.random.default_rng(0).integers(0, 256, (150, 200, 3), np.uint8)
     whole = saved("JPEG", Image.fromarray(patches).resize((800, 600)))
     for at in range(1000, len(whole) - 8192, 5000):
@@ -319,7 +319,7 @@ def test_a_jpeg_may_repeat_itself_where_its_picture_does(fleet, options):
         assert request(fleet, PATIENT, whole[:-2] + stray + whole[-2:])[0] == 200
 
 
-def test_so_may_a_progressive_one_with_restarts_amid_its_rows(fleet):
+def test_a_progressive_jpeg_with_restarts_amid_its_rows_may_repeat_itself(fleet):
     path = matplotlib.cbook.get_sample_data("grace_hopper.jpg", asfileobj=False)
     photo = Image.open(path).resize((3000, 2000))
     options = {"quality": 95, "subsampling": 1, "progressive": True, "restart_marker_blocks": 500}

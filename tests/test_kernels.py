@@ -2,7 +2,6 @@
 
 import platform
 from functools import partial
-from pathlib import Path
 
 import numpy as np
 import onnx
@@ -219,6 +218,24 @@ def gated_in_int8(net, largest_weight=127):
 IN_INT8 = [residual_in_int8, mobile_in_int8, gated_in_int8]
 
 
+def wholly_in_int8(path, build=mobile_in_int8):
+    """Its classifier is in int8 too, so the kernels leave nothing to the runtime."""
+    net = Network(28, 28)
+    int8 = Int8(net, 127)
+    pooled = build(net)
+    if build is mobile_in_int8:
+        # Its mean of floats gives way to one of bytes.
+        pooled = net.add("GlobalAveragePool", net.nodes.pop().input[0])
+    x = int8.rounded(net.add("Flatten", int8.rounded(pooled, 0.02, 120)), 0.02, 120)
+    weights = np.int8(net.random.integers(-127, 128, (10, net.channels[x])))
+    weights = net.add("DequantizeLinear", weights, np.float32(0.01), np.int8(0))
+    net.nodes.append(helper.make_node("Gemm", [x, weights], ["scores"], transB=1))
+    ports = [("image", [1, *net.shape]), ("scores", [1, 10])]
+    ports = [[helper.make_tensor_value_info(name, 1, shape)] for name, shape in ports]
+    path.write_bytes(export(helper.make_graph(net.nodes, "net", *ports, net.constants), {}))
+    return path
+
+
 def grouped(net):
     x = net.conv("image", 64, 3, 2)
     for _ in range(8):
@@ -237,11 +254,6 @@ def serve(nodes, build, size=(67, 53)):
     return path, server, nodes.frontend(), images
 
 
-def has_amx() -> bool:
-    """The runtime keeps every model in int8 there."""
-    return "amx_tile" in Path("/proc/cpuinfo").read_text()
-
-
 def run_directly(path, images) -> np.ndarray:
     options = onnxruntime.SessionOptions()
     options.intra_op_num_threads = 1
@@ -253,8 +265,7 @@ def run_directly(path, images) -> np.ndarray:
 @pytest.mark.parametrize("build", [mobile, unexpanded, residual, *IN_INT8])
 def test_the_kernels_give_the_runtimes_bits(nodes, build, size):
     path, server, fleet, images = serve(nodes, build, size)
-    is_left_to_the_runtime = build in IN_INT8 and has_amx()
-    assert (ON_KERNELS in server.log.read_text()) != is_left_to_the_runtime
+    assert ON_KERNELS in server.log.read_text()
     with Triton(fleet, "http") as client:
         scores = client.infer(images, model="net").scores
     assert np.array_equal(scores, run_directly(path, images))
@@ -356,9 +367,17 @@ def test_a_graph_from_the_runtimes_own_quantiser_runs_on_the_kernels(nodes, opti
     )
     nodes.run("deploy", path)
     (server := nodes.server(f"--inference-threads={threads}", lanes=1)).ready()
-    assert (ON_KERNELS in server.log.read_text()) != has_amx()
+    assert ON_KERNELS in server.log.read_text()
     with Triton(nodes.frontend(), "http") as client:
         assert np.array_equal(client.infer(images, model="net").scores, run_directly(path, images))
+
+
+def test_deploy_names_the_cure_for_signed_activations_that_stay_in_floats(nodes):
+    net = Network(54, 67)
+    path = net.save(nodes.folder / "net.onnx", residual(net))
+    images = np.float32(net.random.normal(0, 1, [2, *net.shape]))
+    quantization.quantize_static(path, path, Calibration(images))
+    assert "`activation_type=QUInt8`" in nodes.run("deploy", path).stderr
 
 
 @pytest.mark.filterwarnings("ignore")
@@ -376,7 +395,7 @@ def test_a_graph_from_pytorchs_quantiser_runs_on_the_kernels(nodes):
     torch.onnx.export(model, images[:1], path, dynamo=False, dynamic_axes=batches, **names)
     nodes.run("deploy", path, "--form=logits")
     (server := nodes.server(lanes=1)).ready()
-    assert (ON_KERNELS in server.log.read_text()) != has_amx()
+    assert ON_KERNELS in server.log.read_text()
     with Triton(nodes.frontend(), "http") as client:
         scores = client.infer(images.numpy(), model="net").scores
     assert np.array_equal(scores, run_directly(path, images.numpy()))
@@ -411,7 +430,7 @@ def test_a_parity_model_runs_on_the_kernels_at_every_size(nodes):
     nodes.run("deploy", bundle)
     (server := nodes.server(lanes=1)).ready()
     # It is ready only if it has given the known answers, which the runtime recorded for each size.
-    assert ("its parity model runs on tailcut's kernels" in server.log.read_text()) != has_amx()
+    assert "its parity model runs on tailcut's kernels" in server.log.read_text()
 
 
 def test_a_network_that_has_no_kernels_is_served_by_the_runtime(nodes):
@@ -437,6 +456,20 @@ def test_a_head_that_hides_a_difference_from_the_probes_gets_the_right_features(
         assert np.array_equal(client.infer(images, model="net").scores, run_directly(path, images))
 
 
+def assert_answers_only_after_noticing(server, fleet, path, images):
+    """The first answer after a flipped bit is right, and the server has reported the damage."""
+
+    def is_answered() -> bool:
+        code, body = request(fleet, "/v2/models/net/infer", json_request(images[:1]))
+        if code == 200:
+            assert "its weights have changed in memory" in server.log.read_text()
+            scores = np.float32(body["outputs"][0]["data"])
+            assert np.array_equal(scores, run_directly(path, images[:1])[0])
+        return code == 200
+
+    wait_until(is_answered, "an answer")
+
+
 @pytest.mark.parametrize(
     ("build", "layer"),
     [(mobile, it) for it in (0, 7, 17, 18)]
@@ -452,13 +485,4 @@ def test_no_answer_leaves_with_a_flipped_bit(nodes, build, layer):
     together = weights.swapaxes(2, 3).reshape(len(weights), -1)[:4, :4]
     word = weights[-1, -1, 0, 0] if build is mobile else together
     assert flip(server.process.pid, word.tobytes(), bit=0)
-
-    def is_answered() -> bool:
-        code, body = request(fleet, "/v2/models/net/infer", json_request(images[:1]))
-        if code == 200:
-            assert "its weights have changed in memory" in server.log.read_text()
-            scores = np.float32(body["outputs"][0]["data"])
-            assert np.array_equal(scores, run_directly(path, images[:1])[0])
-        return code == 200
-
-    wait_until(is_answered, "an answer")
+    assert_answers_only_after_noticing(server, fleet, path, images)

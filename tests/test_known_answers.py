@@ -50,7 +50,7 @@ def test_a_server_that_is_wrong_from_its_start_answers_nothing(nodes, images, or
     wait_until(lambda: MISSES in status(nodes)[1] and "faulty" in status(nodes)[1], "a warning")
 
 
-def test_so_does_one_whose_backend_would_be_held_to_its_wrong_outputs(nodes):
+def test_a_wrong_server_does_not_hold_its_backend_to_its_own_outputs(nodes):
     nodes.run("deploy", DEMO_BUNDLE)
     backend = nodes.enter_context(StandIn(DEMO_BUNDLE))
     server_on(nodes, processors.ROUNDING_UP, *backend.flags).wait_for_log(MISSES)
@@ -156,7 +156,7 @@ def test_a_wrong_server_does_not_serve_what_release_0_3_deployed(nodes, images):
     assert_never_serves(nodes, server_on(nodes, processors.ROUNDING_UP), images)
 
 
-def test_nor_what_a_machine_of_another_class_deployed(nodes, images):
+def test_a_wrong_server_does_not_serve_what_a_machine_of_another_class_deployed(nodes, images):
     assert not nodes.start("deploy", DEMO_BUNDLE, **on(nodes, processors.SSE)).process.wait()
     assert_never_serves(nodes, server_on(nodes, processors.ROUNDING_UP), images)
 

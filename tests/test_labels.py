@@ -205,7 +205,7 @@ def test_names_in_the_files_metadata_are_its_labels(nodes, tmp_path):
 
 
 @pytest.mark.parametrize("form", ["Grade - {}", "Stage: {}", "{} stars"])
-def test_and_lines_that_differ_only_in_their_numbers(nodes, tmp_path, form):
+def test_lines_that_differ_only_in_their_numbers_are_refused_as_ambiguous(nodes, tmp_path, form):
     model = bare_ending_in(tmp_path / "m.onnx", widened("raw", "y", 12), ["y"])
     (file := tmp_path / "labels").write_text("\n".join(map(form.format, range(12))))
     said = nodes.run("deploy", model, "--form=logits", "--labels", file, check=False).stderr

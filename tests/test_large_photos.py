@@ -40,7 +40,7 @@ def test_a_progressive_jpeg_of_50_megapixels_is_answered_unless_the_limit_is_low
     assert status == 413 and "raise `--max-heif-mb` to " in body["error"]
 
 
-def test_it_gets_pillows_pixels_and_is_refused_if_it_is_cut_off(tmp_path):
+def test_a_large_jpeg_gets_pillows_pixels_and_is_refused_if_it_is_cut_off(tmp_path):
     noise = np.random.default_rng(0).integers(0, 256, (50, 70, 3), np.uint8)
     Image.fromarray(noise).resize((7000, 5000)).save(whole := tmp_path / "whole.jpg")
     (cut := tmp_path / "cut.jpg").write_bytes(whole.read_bytes()[:-5000])
@@ -70,14 +70,14 @@ def test_a_phones_first_jpeg_waits_for_few_new_pages(nodes, orientation, flags):
     assert most_mib() - before < 24
 
 
-def test_its_refusal_names_the_flag(start_fleet):
+def test_the_refusal_of_a_phones_jpeg_for_time_advises_reduce_to(start_fleet):
     fleet, file = start_fleet(), saved("JPEG", Image.new("RGB", (4032, 3024)))
     hasty = "/classify?timeout=12000"
     wait_until(lambda: "`--reduce-to 512`" in request(fleet, hasty, file)[1]["error"], "advice")
 
 
 @open_bug("it is decoded whole, which takes longer")
-def test_it_leaves_the_model_as_much_time_as_a_reduced_one(nodes):
+def test_a_whole_jpeg_leaves_the_model_as_much_time_as_a_reduced_one(nodes):
     """A forecast comes from the header alone, and no clock has a part in it."""
 
     def forecast(model: str) -> list[str]:

@@ -6,15 +6,25 @@ from pathlib import Path
 
 import numpy as np
 import onnx
+import onnxruntime
 import pytest
 from onnx import TensorProto, helper, numpy_helper
 from onnxruntime.quantization import QuantFormat, QuantType
 
 import processors
+from clients import Triton
 from fleets import DEMO_BUNDLE, TAILCUT, wait_until
 from handmade import export
+from nodes import ANY_PORT
 from open_bugs import final_check
-from test_kernels import ON_KERNELS, Network
+from test_kernels import (
+    ON_KERNELS,
+    Network,
+    mobile_in_int8,
+    residual_in_int8,
+    run_directly,
+    wholly_in_int8,
+)
 from test_known_answers import MISSES, in_int8, on, scores, server_on
 from test_upgrade import OLDEST, PREVIOUS, RELEASE_0_4, built, old_frontend
 from variants import bare_ending_in, constant, ending_in, node
@@ -46,9 +56,9 @@ def one_answer(frontend, servers, images) -> list:
     return list(answer)
 
 
-def scores_around_a_move(nodes, model, images, *kinds) -> list:
+def scores_around_a_move(nodes, model, images, *kinds, flags=()) -> list:
     """The model is deployed from the first kind."""
-    assert not nodes.start("deploy", model, **on(nodes, kinds[0])).process.wait()
+    assert not nodes.start("deploy", model, *flags, **on(nodes, kinds[0])).process.wait()
     (old := server_on(nodes, kinds[0])).ready()
     first = wait_until(partial(scores, frontend := nodes.frontend(), images[:100]), "answers")
     stop(old)
@@ -62,10 +72,15 @@ def test_a_move_to_a_processor_that_saturates_changes_no_score(nodes, images):
     assert before == after
 
 
-def test_int8_scores_survive_a_move_from_avx2(nodes, images):
+@pytest.mark.parametrize(
+    ("to", "flags"),
+    [(processors.OWN, []), (processors.SSE, ["--compute-as=sse"])],
+    ids=["up", "down"],
+)
+def test_int8_scores_survive_a_move_from_avx2(nodes, images, to, flags):
     model = in_int8(nodes.folder / "fashion.onnx", images)
-    before, after = scores_around_a_move(nodes, model, images, processors.AVX2, processors.OWN)
-    final_check(np.allclose(before, after, 0, 1e-4), before)
+    before, after = scores_around_a_move(nodes, model, images, processors.AVX2, to, flags=flags)
+    assert before == after
 
 
 def test_a_model_that_rounds_its_floats_keeps_its_scores_on_a_newer_processor(nodes, images):
@@ -87,6 +102,72 @@ def test_every_kind_serves_where_they_agree_or_may_differ(nodes, images, is_int8
     nodes.run("deploy", in_int8(nodes.folder / "fashion.onnx", images) if is_int8 else DEMO_BUNDLE)
     frontend = nodes.frontend()
     wait_until(lambda: scores(frontend, images[:100]) and all(map(runs, servers)), "all to serve")
+
+
+@pytest.mark.parametrize("is_int8", [False, True], ids=["floats", "int8 with a tolerance"])
+def test_older_servers_join_late_where_that_was_asked_for(nodes, images, is_int8):
+    model = in_int8(nodes.folder / "fashion.onnx", images) if is_int8 else DEMO_BUNDLE
+    nodes.run("deploy", model, *["--compute-as=sse"] * (not is_int8))
+    flags, servers = ["--lanes=2"] + ["--tolerance=0.5"] * is_int8, []
+    for kind in [processors.AVX2, processors.SSE, processors.SSE]:
+        servers += [server_on(nodes, kind, *flags)]
+        assert servers[-1].ready()
+    frontend = nodes.frontend()
+    wait_until(lambda: scores(frontend, images[:100]) and all(map(runs, servers)), "all to serve")
+
+
+def another_release(nodes) -> dict[str, str]:
+    """The environment for a copy of ONNX Runtime that says it was built from another commit."""
+    [library] = Path(onnxruntime.__file__).parent.glob("capi/libonnxruntime.so*")
+    before, after = library.read_bytes().split(b"git-commit-id=")
+    (copy := nodes.folder / library.name).write_bytes(before + b"git-commit-id=next" + after[4:])
+    return {"ORT_DYLIB_PATH": str(copy)}
+
+
+@pytest.mark.parametrize("release", [TAILCUT, PREVIOUS, OLDEST], ids=["0.6", "0.5", "0.3"])
+@pytest.mark.parametrize("build", [mobile_in_int8, residual_in_int8])
+def test_any_server_joins_late_if_our_kernels_run_the_whole_model(nodes, build, release):
+    model = wholly_in_int8(nodes.folder / "net.onnx", build)
+    nodes.run("deploy", model, "--mean=128", "--std=64", program=built(Path(release)))
+    images = np.float32(np.random.default_rng(0).normal(0, 1, [5, 3, 28, 28]))
+    kinds = [on(nodes, it) for it in [processors.OWN, processors.AVX2]] + [another_release(nodes)]
+    answers, frontend = [], nodes.frontend()
+    for number, kind in enumerate(kinds):
+        server = start(nodes, f"m{number}", **kind)
+        assert ON_KERNELS in server.log.read_text() and "computed as" not in server.log.read_text()
+        wait_for_links(frontend, 1)
+        with Triton(frontend, "http") as client:
+            answers += [client.infer(images, model="net").scores]
+        stop(server)
+        wait_for_links(frontend, 0)
+    assert len(np.unique(answers, axis=0)) == 1 and len(np.unique(answers[0], axis=0)) == 5
+    if "vnni" in Path("/proc/cpuinfo").read_text():
+        assert np.array_equal(answers[0], run_directly(model, images))
+
+
+def test_a_server_without_our_kernels_stays_out_of_a_version_that_only_they_make_alike(nodes):
+    nodes.server().ready()
+    nodes.run("deploy", wholly_in_int8(nodes.folder / "net.onnx"))
+    nodes.environment |= another_release(nodes) | {"TAILCUT_KERNELS": "never"}
+    nodes.server().wait_for_log("its other servers compute it with")
+
+
+@pytest.mark.parametrize("has_servers", [False, True], ids=["deployed first", "started first"])
+def test_another_release_of_the_runtime_stays_out_until_it_records_the_answers(
+    nodes, images, has_servers
+):
+    model, newer = steep_in_the_dark(nodes.folder / "fashion.onnx"), another_release(nodes)
+    first = [start(nodes, "first")] if has_servers else []
+    # The deploying machine's own release decides nothing.
+    assert not nodes.start("deploy", model, **newer).process.wait()
+    first = first or [start(nodes, "first")]
+    assert one_answer(frontend := nodes.frontend(), first, images)
+    second = nodes.start("server", f"--listen={ANY_PORT}", "--lanes=1", **newer)
+    second.wait_for_log("its other servers compute it with")
+    assert not nodes.start("record-answers", "fashion", **newer).process.wait()
+    first[0].wait_for_log("its other servers compute it with")
+    before = runs(first[0])
+    assert one_answer(frontend, [second], images) and runs(first[0]) == before
 
 
 def integer_products(path):
@@ -130,7 +211,30 @@ def test_no_sum_saturates_on_avx2_wherever_its_weights_come_from(nodes, images):
     deploy_from(nodes, processors.AVX2, integer_products(nodes.folder / "fashion.onnx"))
     servers = [server_on(nodes, processors.AVX2), nodes.server()]
     assert one_answer(nodes.frontend(), servers, images) == exact_products(images[:100])
+
+
+def test_exact_sums_that_were_recorded_on_avx2_slow_no_newer_fleet(nodes, images):
+    deploy_from(nodes, processors.AVX2, integer_products(nodes.folder / "fashion.onnx"))
+    servers = [start(nodes, "first"), start(nodes, "second")]
+    assert one_answer(nodes.frontend(), servers, images) == exact_products(images[:100])
     assert "computed as" not in warnings(nodes)
+
+
+@pytest.mark.parametrize("build", [mobile_in_int8, residual_in_int8])
+def test_exact_sums_on_our_kernels_slow_no_newer_server_beside_avx2(nodes, build):
+    older = start(nodes, "older", **on(nodes, processors.AVX2))
+    deploy_from(nodes, processors.AVX2, wholly_in_int8(nodes.folder / "net.onnx", build))
+    servers, frontend = [older, start(nodes, "newer")], nodes.frontend()
+    wait_for_links(frontend, 2)
+    images, answers = np.float32(np.random.default_rng(0).choice([-2, 2], [20, 3, 28, 28])), set()
+
+    def have_both_run() -> bool:
+        with Triton(frontend, "http") as client:
+            answers.add(client.infer(images, model="net").scores.tobytes())
+        return all(runs(it) > 200 for it in servers)
+
+    wait_until(have_both_run, "both servers to answer")
+    assert len(answers) == 1 and "computed as" not in warnings(nodes)
 
 
 @pytest.mark.parametrize("release", [PREVIOUS, RELEASE_0_4], ids=["0.5", "0.4"])
@@ -367,15 +471,13 @@ def behind_a_gate(path, channels: int, size: int):
 
 
 @pytest.mark.skipif("avx512f" not in Path("/proc/cpuinfo").read_text(), reason="needs AVX-512")
-@pytest.mark.parametrize(
-    ("channels", "size", "is_alike"), [(24, 1, True), (8, 1, False), (32, 3, False)]
-)
-def test_avx2_joins_avx_512_only_if_no_sum_depends_on_the_width(nodes, channels, size, is_alike):
+@pytest.mark.parametrize(("channels", "size"), [(24, 1), (8, 1), (32, 3)])
+def test_avx2_stays_out_of_a_model_on_avx_512_that_needs_the_runtime(nodes, channels, size):
     nodes.server().ready()
     nodes.run("deploy", behind_a_gate(nodes.folder / "net.onnx", channels, size))
     log = server_on(nodes, processors.AVX2).log.read_text
     wait_until(lambda: "cannot load" in log() or "loaded version" in log(), "its load to end")
-    assert ("loaded version" if is_alike else "and this one cannot") in log()
+    assert "and this one cannot, as it lacks" in log()
 
 
 def padded_pointwise(net, x):

@@ -95,9 +95,10 @@ def test_the_mix_of_phone_sizes(tmp_path):
 def search(missed, ceiling=1000):
     """Runs of 40 s, in which queries are missed in pairs and by chance."""
     found, chance = Search(ceiling), np.random.default_rng(0)
-    while rate := found.next_rate():
-        pairs = chance.binomial(rate // 2, missed(rate), 40).tolist()
-        found.add(rate, [(round(rate), 2 * count) for count in pairs])
+    while rates := found.next_rates():
+        for rate in rates:
+            pairs = chance.binomial(rate // 2, missed(rate), 40).tolist()
+            found.add(rate, [(round(rate), 2 * count) for count in pairs])
         assert sum(step.runs for step in found.steps.values()) < 100
     return found
 
@@ -113,7 +114,7 @@ def test_one_search_brackets_the_capacity_at_each_target_even_above_its_ceiling(
 def test_a_target_that_no_rate_holds_is_reported_so():
     found = search(lambda rate: 0.003 if rate < 830 else 0.2)
     assert found.result(0.001, cores=10).startswith("none")
-    assert found.result(0.005, cores=10).startswith("82.8 (not 8")
+    assert found.result(0.005, cores=10).startswith("82.5 (not 8")
 
 
 def test_a_short_run_with_no_misses_settles_only_the_looser_targets():

@@ -104,8 +104,9 @@ def test_no_photo_takes_more_memory_than_the_limit_says(start_fleet, kind, mode,
     assert ask(6000, 1)[0][0] == 200
     assert {status for status, _ in ask(2800, 6)} == {200}
     [frontend] = fleet.pids("frontends")
-    peak_kb = re.search(r"VmHWM:\s+(\d+)", Path(f"/proc/{frontend}/status").read_text())[1]
-    assert int(peak_kb) < 150_000
+    kb = dict(re.findall(r"(\w+):\s+(\d+) kB", Path(f"/proc/{frontend}/status").read_text()))
+    # How much of the program's file is resident depends on the kernel, and on a right to lock it.
+    assert int(kb["VmHWM"]) - int(kb["RssFile"]) < 110_000
 
 
 def test_a_photo_that_was_held_up_is_not_refused_while_it_may_be_answered(start_fleet):

@@ -3,6 +3,7 @@
 import json
 import os
 import signal
+import socket
 import struct
 import subprocess
 import time
@@ -164,11 +165,17 @@ def test_thousands_of_undeployed_names_do_not_keep_a_frontend_from_the_store(nod
 
 
 def test_a_proxy_shakes_hands_with_frontends_on_another_thread(tmp_path):
+    links = []
+
+    class Listed(Link):
+        def handle(self):
+            links.append(self.request)
+            super().handle()
+
     with ExitStack() as stack:
-        secured = Secured(tmp_path, stack)
-        frontends = [f"https://{secured.frontend['http']}"]
+        relay = stack.enter_context(Flipper(Secured(tmp_path, stack).frontend["http"], Listed))
+        frontends = [f"https://127.0.0.1:{relay.server_address[1]}"]
         proxy = stack.enter_context(running_proxy(frontends, "--frontends-ca=ca.crt", cwd=tmp_path))
-        shown = {"authorization": f"Bearer {next(iter(secured.tokens.values()))}"}
         wait_until(lambda: request(proxy, "/v2/health/ready", method="GET")[0] == 200, "a link")
 
         def time_used() -> str | None:
@@ -177,9 +184,8 @@ def test_a_proxy_shakes_hands_with_frontends_on_another_thread(tmp_path):
                     return (thread / "schedstat").read_text()
 
         before = wait_until(time_used, "the thread to sleep")
-        # A large request gets a link of its own.
-        request(proxy, "/classify?timeout=1000000", bytes(2 << 20), shown)
-        wait_until(lambda: time_used() not in (None, before), "its handshake")
+        links[-1].shutdown(socket.SHUT_RDWR)
+        wait_until(lambda: time_used() not in (None, before), "its next handshake")
 
 
 def test_a_model_is_not_called_unknown_if_only_background_work_has_heard_of_it(

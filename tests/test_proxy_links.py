@@ -11,9 +11,9 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 
 from clients import INFER, connect, json_request, request
-from fleets import DEMO_BUNDLE, PATIENCE_S, frozen, wait_until
+from fleets import DEMO_BUNDLE, frozen, wait_until
 from proxies import Relay, running_proxy
-from test_true_refusals import PHOTO, grpc_error
+from test_true_refusals import grpc_error
 
 
 @contextmanager
@@ -44,27 +44,6 @@ def hasty_frontend(nodes):
     nodes.run("deploy", DEMO_BUNDLE)
     nodes.server(lanes=2).ready()
     return nodes.frontend(deadline_ms=10, flags=["--max-buffered-mb=400"])
-
-
-def test_a_query_does_not_wait_behind_a_large_upload(fleet):
-    has_begun, may_end = threading.Event(), threading.Event()
-
-    def hold(count: int):
-        if count > 1 << 20:
-            has_begun.set()
-            may_end.wait(PATIENCE_S)
-
-    def status() -> int:
-        return request(proxy, "/classify?timeout=5000000", PHOTO)[0]
-
-    with link_to(fleet.http, hold) as link, running_proxy([link]) as proxy:
-        wait_until(lambda: status() == 200, "the frontend")
-        with ThreadPoolExecutor() as pool:
-            large = pool.submit(request, proxy, "/classify", PHOTO + b"video" * 1_000_000)
-            assert has_begun.wait(PATIENCE_S)
-            small = status()
-            may_end.set()
-            assert (small, large.result()[0]) == (200, 200)
 
 
 def test_health_and_metadata_pass_a_link_that_is_longer_than_the_deadline(nodes):

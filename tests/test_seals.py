@@ -259,7 +259,7 @@ def test_no_answer_of_a_quick_model_leaves_with_a_fault_in_the_code(nodes):
 
 
 @pytest.mark.parametrize("flags", [[], ["--inference-threads=2"]], ids=["shared", "copies"])
-def test_nor_does_one_leave_a_busy_server(nodes, images, flags):
+def test_no_answer_leaves_a_busy_server_with_a_fault_in_the_code(nodes, images, flags):
     bundle = deploy(nodes, [node("Sigmoid", ["raw"], ["scores"])])
     servers = [nodes.server(*flags) for _ in range(2)]
     assert all(server.ready() for server in servers)
@@ -347,7 +347,7 @@ def test_a_draw_that_another_draw_decides_on_is_no_damage(nodes, images):
     assert_no_false_alarm(nodes, images)
 
 
-def test_nor_is_a_draw_of_any_other_kind(nodes, images):
+def test_no_kind_of_random_draw_is_taken_for_damage(nodes, images):
     steps = [
         node("RandomUniform", [], ["a"], shape=[1, 10]),
         node("RandomNormal", [], ["b"], shape=[1, 10], seed=2.0),
@@ -372,17 +372,17 @@ def in_training(output: str) -> list:
     return [*weights, layer, READS_MEANS]
 
 
-def test_nor_is_a_write_to_its_weights_that_a_draw_decides_on(nodes, images):
+def test_a_write_to_the_weights_that_a_draw_decides_on_is_no_damage(nodes, images):
     deploy(nodes, exploring(*in_training("dark")[:-1]))
     assert_no_false_alarm(nodes, images)
 
 
-def test_nor_is_such_a_write_that_the_model_reads(nodes, images):
+def test_a_drawn_write_to_the_weights_that_the_model_then_reads_is_no_damage(nodes, images):
     deploy(nodes, exploring(*in_training("dark")))
     assert_no_false_alarm(nodes, images)
 
 
-def test_nor_is_any_other_change_that_a_draw_decides_on(nodes, images):
+def test_a_change_outside_the_weights_that_a_draw_decides_on_is_no_damage(nodes, images):
     deploy_at_opset_20(nodes, exploring(*MATCHING, node("Neg", ["matches"], ["dark"])))
     assert_no_false_alarm(nodes, images)
 

@@ -286,7 +286,7 @@ def test_the_lost_steps_of_a_rollout_hold_for_later_nodes(tmp_path):
         final_check(seen == "2", seen)
 
 
-def test_so_does_a_lost_order_of_the_previous_release(tmp_path, previous):  # noqa: F811
+def test_a_lost_order_of_the_previous_release_holds_for_later_nodes(tmp_path, previous):  # noqa: F811
     with ExitStack() as stack:
         fleet = Secured(tmp_path, stack)
         fleet.admin("deploy", SECOND)

@@ -9,15 +9,18 @@ from contextlib import suppress
 import pytest
 
 from clients import INFER, connect, json_request, post_head, read_response, request
-from fleets import PATIENCE_S, wait_until
-from open_bugs import final_check, open_bug
-from proxies import running_proxy
+from fleets import DEMO_BUNDLE, PATIENCE_S, TAILCUT, wait_until
+from proxies import counter, running_proxy
 from test_damaged_frames import Flipper, Link
+from test_upgrade import PREVIOUS, built
 
 PATIENT = {"timeout": 15_000_000}
+PROXY_REQUESTS, ANSWERS = "tailcut_proxy_requests_total", "tailcut_queries_total"
+# No more of an upload than this has left a proxy when its link stands still, so the rest can wait.
+IN_THE_KERNEL = 250_000
 PIXEL = "R0lGODlhAQABAIAAAAAAAAAAACwAAAAAAQABAAACAkQBADs="
 MANY_PIXELS = {
-    "inputs": [{"name": "image", "datatype": "BYTES", "shape": [900], "data": [PIXEL] * 900}]
+    "inputs": [{"name": "image", "datatype": "BYTES", "shape": [2000], "data": [PIXEL] * 2000}]
 }
 
 
@@ -33,59 +36,78 @@ def test_a_body_that_keeps_coming_has_not_stalled(start_fleet, images):
         assert read_response(connection)[0] == 200
 
 
-def padded(images, size: int) -> bytes:
-    return json.dumps(json_request(images[:1], PATIENT)).ljust(size).encode()
+def padded(images, size: int, parameters: dict) -> bytes:
+    return json.dumps(json_request(images[:1], parameters)).ljust(size).encode()
 
 
-@pytest.mark.parametrize("bulky", ["request", "response"])
-def test_a_small_query_does_not_wait_behind_a_medium_one(start_fleet, images, bulky):
-    medium = padded(images, 500_000) if bulky == "request" else MANY_PIXELS
-    assert status_behind(start_fleet, medium, padded(images, 0)) == 200
+@pytest.mark.parametrize(
+    "long, short",
+    [
+        (500_000, 0),
+        (5_000_000, 0),
+        (1_000_000, 100_000),
+        (12_000_000, 1_200_000),
+        (900_000, 300_000),
+    ],
+)
+def test_a_request_overtakes_a_longer_upload(start_fleet, images, long, short):
+    fleet = start_fleet(policy="plain", deadline_ms=20_000, read_timeout_ms=600_000)
+    bodies = padded(images, long, {}), padded(images, short, PATIENT)
+    most_bytes = IN_THE_KERNEL + short
+    assert_overtakes(fleet, *bodies, most_bytes, lambda proxy: counter(proxy.http, PROXY_REQUESTS))
 
 
-@pytest.mark.parametrize("size", [100_000, 1_200_000])
-def test_a_photo_does_not_wait_behind_an_album_of_ten(start_fleet, images, size):
-    assert status_behind(start_fleet, padded(images, 10 * size), padded(images, size)) == 200
+def test_a_short_answer_overtakes_the_first_long_one(start_fleet, images):
+    fleet = start_fleet(policy="plain", deadline_ms=20_000, max_batch=2048)
+    bodies = MANY_PIXELS, padded(images, 0, PATIENT)
+    assert_overtakes(fleet, *bodies, 150_000, lambda _: counter(fleet.http, ANSWERS))
 
 
-@open_bug("requests of one class share a connection")
-def test_nor_behind_one_of_three(start_fleet, images):
-    status = status_behind(start_fleet, padded(images, 900_000), padded(images, 300_000))
-    final_check(status == 200, status)
+@pytest.mark.parametrize("older", ["proxy", "frontend"])
+def test_long_requests_and_answers_pass_between_releases(nodes, images, older):
+    programs = {"proxy": TAILCUT, "frontend": TAILCUT} | {older: built(PREVIOUS)}
+    nodes.run("deploy", DEMO_BUNDLE)
+    nodes.server(lanes=2).ready()
+    flags = ["--http=127.0.0.1:0", "--grpc=127.0.0.1:0", "--policy=plain", "--deadline-ms=20000"]
+    frontend = nodes.start("frontend", *flags, "--max-batch=256", program=programs["frontend"])
+    address = frontend.ready()["http"]
+    bodies = [json_request(images[:1].repeat(rows, 0)) for rows in (256, 1, 40)]
+    with running_proxy([address], program=programs["proxy"]) as proxy, ThreadPoolExecutor() as pool:
+        wait_until(lambda: request(proxy, INFER, bodies[1])[0] == 200, "an answer")
+        replies = list(pool.map(lambda body: request(proxy, INFER, body), bodies))
+    assert [status for status, _ in replies] == [200] * len(bodies)
+    scores = [answer["outputs"][0]["data"] for _, answer in replies]
+    assert scores == [scores[1] * rows for rows in (256, 1, 40)]
 
 
-@open_bug("only an answer shows how long the answers of its kind are")
-def test_a_small_query_does_not_wait_behind_the_first_large_answer(start_fleet, images):
-    status = status_behind(start_fleet, MANY_PIXELS, padded(images, 0), is_first=True)
-    final_check(status == 200, status)
+def assert_overtakes(fleet, long, short, most_bytes: int, count_queued):
+    """The `short` request is answered before the link has carried `most_bytes` of both together."""
+    is_held, may_go_on, may_end = (threading.Event() for _ in range(3))
+    is_upload = isinstance(long, bytes)
 
-
-def status_behind(start_fleet, medium, small, is_first=False) -> int:
-    """Of the `small` request, while the connection that carries the other is held up."""
-    fleet = start_fleet(policy="plain", deadline_ms=20_000, max_batch=1024, read_timeout_ms=600_000)
-    is_armed, is_held, may_end = (threading.Event() for _ in range(3))
-
-    class Holder(Link):
+    class Narrow(Link):
         def pass_on(self, source, sink):
-            count = 0
+            count, is_narrow = 0, (source is self.request) == is_upload
             with suppress(OSError):
                 while data := source.recv(1 << 12):
-                    count += len(data) * is_armed.is_set()
-                    if count > 70_000 and not is_held.is_set():
+                    count += len(data) * is_narrow
+                    if count > 20_000:
                         is_held.set()
-                        may_end.wait(PATIENCE_S)
+                        (may_end if count >= most_bytes else may_go_on).wait(PATIENCE_S)
                     sink.sendall(data)
 
     with (
-        Flipper(fleet.http, Holder) as link,
+        Flipper(fleet.http, Narrow, buffer_bytes=8192) as link,
         running_proxy([f"127.0.0.1:{link.server_address[1]}"], "--patience=0") as proxy,
         ThreadPoolExecutor() as pool,
     ):
-        for body in [small] if is_first else [small, medium]:
-            wait_until(lambda body=body: request(proxy, INFER, body)[0] == 200, "an answer")
-        is_armed.set()
-        pool.submit(request, proxy, INFER, medium)
+        wait_until(lambda: request(proxy, "/v2/health/ready", method="GET")[0] == 200, "a link")
+        first = pool.submit(request, proxy, INFER, long)
         assert is_held.wait(PATIENCE_S)
-        status, _ = request(proxy, INFER, small)
+        before = count_queued(proxy)
+        second = pool.submit(request, proxy, INFER, short)
+        wait_until(lambda: count_queued(proxy) > before, "the short one to wait for the link")
+        may_go_on.set()
+        status, was_first = second.result()[0], not first.done()
         may_end.set()
-        return status
+        assert (status, was_first, first.result()[0]) == (200, True, 200)

@@ -65,7 +65,7 @@ def test_no_command_writes_over_a_file_of_the_users(nodes, command, name):
     assert result.returncode == 1 and "hint: pass a new folder" in result.stderr
 
 
-def test_nor_does_up_beside_a_store_that_the_user_made(nodes):
+def test_up_writes_over_no_file_beside_a_store_that_the_user_made(nodes):
     nodes.run("deploy", DEMO_BUNDLE)
     (inventory := nodes.folder / "fleet.json").write_text('{"servers": ["mine"]}')
     (log := nodes.folder / "logs/server-0.log").parent.mkdir()
@@ -112,7 +112,7 @@ def test_nothing_is_confirmed_on_an_etcd_that_loses_writes(nodes):
         nodes.server().ready()
 
 
-def test_nor_if_the_member_that_loses_writes_is_not_one_that_the_address_names(nodes):
+def test_nothing_is_confirmed_if_a_member_that_the_address_omits_loses_writes(nodes):
     members = {own_host(): debian.etcd(), own_host(): ETCD_PROGRAMS / "etcd"}
     cluster = ",".join(f"{host}=http://{host}:23800" for host in members)
     for host, program in members.items():

@@ -24,7 +24,7 @@ from clients import json_request, request
 from fleets import TAILCUT, wait_until
 from tailcut.train import Unusable, train
 from tailcut.train.cost import Stopwatch
-from tailcut.train.derived import Derived, quantising
+from tailcut.train.derived import Derived, amplifying, clipping, quantising, splitting
 from tailcut.train.derived import network as networks
 from tailcut.train.derived import served as serving
 from tailcut.train.derived.fidelity import Agreement, interval
@@ -168,7 +168,7 @@ def each(function, items) -> list:
 
 def in_int8(network: onnx.ModelProto, pixels: np.ndarray) -> onnx.ModelProto:
     operators = quantising.recipes(network)[0]
-    return quantising.quantised(network, operators, pixels, each)
+    return quantising.quantised(network, operators, pixels, 2)
 
 
 def evaluate(bundle: Path, data: Path) -> dict:
@@ -206,6 +206,52 @@ def test_our_int8_is_closer_than_the_runtimes_own(tmp_path, photos, monkeypatch,
     assert gain * ours < error()
 
 
+class Quiet(nn.Module):
+    """Half of its channels stay near `level`, and the next layer makes up for that."""
+
+    def __init__(self, activation, level):
+        super().__init__()
+        torch.manual_seed(0)
+        self.activation, self.head = activation, nn.Linear(48, 3)
+        self.stem, self.depthwise = nn.Conv2d(3, 48, 3, 4), nn.Conv2d(48, 48, 3, 2, groups=48)
+        with torch.no_grad():
+            self.stem.weight *= torch.tensor([0.2, 20]).repeat(24)[:, None, None, None]
+            self.stem.bias[::2] = level
+            self.depthwise.weight[::2] *= 300
+            resting = activation(torch.tensor(level)) * self.depthwise.weight.sum((1, 2, 3))
+            self.depthwise.bias[::2] = -resting[::2]
+
+    def forward(self, x):
+        return self.head(self.depthwise(self.activation(self.stem(x))).tanh().mean((2, 3)))
+
+
+@pytest.mark.parametrize(
+    "activation, level, step",
+    [(F.hardswish, 0.0, "amplified"), (F.silu, -2.5, "split"), (F.hardswish, 0.0, "narrow_ranges")],
+)
+def test_each_step_lessens_the_error_of_quiet_channels(
+    tmp_path, photos, monkeypatch, activation, level, step
+):
+    model = Model(export(tmp_path, Quiet(activation, level)), form="logits", **SCALING)
+    pixels, _ = Images(photos, model.image_shape).read(np.arange(120))
+
+    def error() -> float:
+        network = in_int8(networks.from_model(model), pixels[:80])
+        return (networks.run(network, pixels[80:]) - model.run(pixels[80:])).var(0).mean()
+
+    with monkeypatch.context() as without:
+        for module, name in (
+            (amplifying, "amplified"),
+            (splitting, "split"),
+            (clipping, "narrow_ranges"),
+        ):
+            (without if name == step else monkeypatch).setattr(
+                module, name, lambda first, *_: first
+            )
+        before = error()
+    assert error() < before / 2
+
+
 def test_a_stem_learns_to_stand_in_for_the_first_layers(tmp_path):
     for index, blobs in enumerate(np.random.default_rng(0).integers(256, size=(120, 6, 6, 3))):
         Image.fromarray(np.uint8(blobs)).save(tmp_path / f"{index}.png")
@@ -241,9 +287,9 @@ def test_a_stem_in_int8_reads_the_pixels_own_bytes(tmp_path, photos, monkeypatch
 def test_a_network_that_has_learned_is_quantised_on_every_size_that_it_offers(
     tmp_path, photos, monkeypatch
 ):
-    def quantised(network, operators, tiles, each, quantised=quantising.quantised):
+    def quantised(network, operators, tiles, threads, quantised=quantising.quantised):
         shown.append({tile.shape[-1] for tile in tiles})
-        return quantised(network, operators, tiles, each)
+        return quantised(network, operators, tiles, threads)
 
     def learned(self, seconds, learned=Derived.learned):
         candidates.append(learned(self, seconds))

@@ -2,6 +2,7 @@
 
 import json
 import platform
+from types import SimpleNamespace
 
 import numpy as np
 import onnx
@@ -11,13 +12,19 @@ from PIL import Image
 
 import processors
 from bit_flips import flip
-from clients import Triton, json_request, request
-from fleets import wait_until
+from clients import Triton
 from tailcut.train import train
+from tailcut.train.derived import network as networks
 from tailcut.train.derived import transformer
+from tailcut.train.derived.learning import learn
 from tailcut.train.derived.network import Cannot
+from tailcut.train.derived.transformer.lesson import adapt
+from tailcut.train.derived.views import View
 from tailcut.train.graphs import Graph
-from test_kernels import ON_KERNELS, Network, run_directly
+from tailcut.train.held_out import Sample
+from tailcut.train.images import Images
+from tailcut.train.model import Model
+from test_kernels import ON_KERNELS, Network, assert_answers_only_after_noticing, run_directly
 from test_known_answers import server_on
 
 pytestmark = pytest.mark.skipif(platform.machine() != "x86_64", reason="the kernels are for x86")
@@ -164,6 +171,28 @@ def with_parity(tmp_path_factory):
     return trained(tmp_path_factory.mktemp("parity"), weights="own", layers=4)[1]
 
 
+def test_a_parity_model_that_merges_tokens_learns_the_models_scores(tmp_path):
+    original, _, _ = quantise(tmp_path, (40, 40), layers=4)
+    model = Model(original, mean=128, std=64, form="logits", resize="squeeze")
+    for index, blobs in enumerate(np.random.default_rng(0).integers(256, size=(80, 3, 3, 3))):
+        Image.fromarray(np.uint8(blobs)).save(tmp_path / f"{index}.png")
+    images = Images(tmp_path, model.image_shape)
+    held_out = Sample(model, images, np.arange(20), threads=1, seconds=60)
+    job = SimpleNamespace(images=images, held_out=held_out, out=tmp_path, settings={})
+    vars(job).update(training=np.arange(20, 80), seed=0, steps=60, threads=2)
+    quantised = transformer.in_int8(onnx.load(original), model.tensor(held_out.pixels))
+    network, view = quantised.network(model), View((25, 25), (0, 0), (40, 40))
+    lesson, (photos, _) = adapt(job, quantised, model, network, [view]), images.read(job.training)
+    learned, _ = learn(job, lesson, "tuning", seconds=1e9)
+
+    tiles, exact = view(photos), model.run(photos)
+    before, after = (networks.run(x, tiles) for x in (network, learned))
+    assert lesson.loss({}, tiles, before) < lesson.loss({}, tiles, exact) / 10
+    assert (after - exact).var(1).mean() < 0.7 * (before - exact).var(1).mean()
+    # The kernels know the graph by its nodes.
+    assert [x.op_type for x in learned.graph.node] == [x.op_type for x in network.graph.node]
+
+
 def test_train_says_why_a_transformer_gets_static_int8(tmp_path):
     said, _ = trained(tmp_path, head=8)
     assert "it has static int8" in said and "its heads have 8 channels" in said
@@ -201,14 +230,4 @@ def test_no_answer_leaves_a_transformer_with_a_flipped_bit(nodes):
     assert ON_KERNELS in server.log.read_text()
     [bias] = (x for x in onnx.load(path).graph.initializer if x.name.endswith("2/project.bias"))
     assert flip(server.process.pid, numpy_helper.to_array(bias)[-1].tobytes(), bit=0)
-    fleet = nodes.frontend()
-
-    def is_answered() -> bool:
-        code, body = request(fleet, "/v2/models/net/infer", json_request(images[:1]))
-        if code == 200:
-            assert "its weights have changed in memory" in server.log.read_text()
-            scores = np.float32(body["outputs"][0]["data"])
-            assert np.array_equal(scores, run_directly(path, images[:1])[0])
-        return code == 200
-
-    wait_until(is_answered, "an answer")
+    assert_answers_only_after_noticing(server, nodes.frontend(), path, images)

@@ -188,7 +188,7 @@ def assert_refused(nodes, fleet, images, reason: str):
     assert is_refused()
 
 
-def test_nor_does_a_bundle_or_an_input_that_needs_too_much_memory_end_a_container(nodes, images):
+def test_a_bundle_or_an_input_that_needs_too_much_memory_ends_no_container(nodes, images):
     def greedy(below: float) -> list:
         steps = [*LIGHT, constant("dark", np.float32(below))]
         steps += [node("Less", ["light", "dark"], ["is_dark"])]

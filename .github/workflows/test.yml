@@ -30,7 +30,7 @@ jobs:
       - run: rustup default 1.95
       - uses: Swatinem/rust-cache@v2
       # Ubuntu's Chromium is a snap, which cannot be unpacked as Debian's can.
-      - run: make test WITHOUT=debian
+      - run: make test WITHOUT=debian TORCH=cpu
 
   kubernetes:
     runs-on: ${{ vars.KUBERNETES_RUNNER || 'ubuntu-24.04' }}
@@ -54,6 +54,15 @@ jobs:
         run: |
           rustup toolchain install 1.95 --profile minimal && rustup default 1.95
           sudo --preserve-env env "PATH=$PATH" make test-kubernetes
+
+  # A release has wheels and an image for Arm, where other branches of the kernels are compiled.
+  arm:
+    runs-on: ubuntu-24.04-arm
+    timeout-minutes: 30
+    steps:
+      - uses: actions/checkout@v4
+      - run: rustup toolchain install 1.95 --profile minimal && rustup default 1.95
+      - run: cargo check --locked --package tailcut
 
   deny:
     runs-on: ubuntu-24.04

@@ -6,13 +6,14 @@ use std::{env, fs};
 use prost::Message;
 
 /// The messages that HTTP's JSON mirrors field by field.
-const AS_JSON: [&str; 11] = [
+const AS_JSON: [&str; 12] = [
     "ServerMetadataResponse",
     "ModelMetadataResponse",
     "TensorMetadata",
     "ModelConfig",
     "ModelInput",
     "ModelOutput",
+    "ModelParameter",
     "ModelStatisticsResponse",
     "ModelStatistics",
     "InferStatistics",

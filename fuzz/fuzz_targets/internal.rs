@@ -46,7 +46,7 @@ fn parse<M: Decode>(stream: &[u8]) -> Vec<M> {
 }
 
 fn feed_server(messages: Vec<ToServer<Bytes>>) {
-    let (mut core, peer) = (Server::<Bytes, ()>::new(2), PeerId(1));
+    let (mut core, peer) = (Server::<Bytes, ()>::new(2).sharing(|_, _| true), PeerId(1));
     let (mut now, mut running) = (Time::from_nanos(1 << 40), Vec::new());
     core.handle(server::Event::Serving(vec![BUNDLE.digest()]), now);
     core.handle(server::Event::Connected(peer), now);

@@ -83,7 +83,7 @@ impl Bundle {
         Self::open_held(dir.as_ref().into(), Held::new())
     }
 
-    /// The same, with the [files](Self::held) that another process has held open.
+    /// Like [`Self::open`], with the [files](Self::held) that another process has held open.
     pub fn open_held(dir: PathBuf, held: Held) -> Result<Self, BundleError> {
         let path = dir.join(MANIFEST_FILE);
         let json = read(&path, held.get(MANIFEST_FILE))?;
@@ -175,7 +175,7 @@ impl Bundle {
 
     /// Whether its servers need one processor, and its known answers do not say which.
     pub fn needs_a_precedent(&self) -> bool {
-        !self.graph(Role::Model).is_random && self.answers().is_none_or(|it| !it.are_for_servers)
+        !self.graph(Role::Model).is_random && self.answers().is_none_or(|it| !it.are_for_servers())
     }
 
     pub fn precedent(&self) -> Option<&Precedent> {

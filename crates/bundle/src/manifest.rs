@@ -12,6 +12,9 @@ pub const MANIFEST_FILE: &str = "manifest.json";
 pub const MODEL_FILE: &str = "model.onnx";
 pub const PARITY_FILE: &str = "parity.onnx";
 
+/// A photo is never resized to more than this on the side that has to fit.
+const MAX_RESIZED_SIDE: usize = 1 << 16;
+
 /// The newest manifest format that this build reads. Each may hold what a reader of the one before
 /// would overlook, and so serve wrongly.
 pub const FORMAT: u32 = 5;
@@ -432,6 +435,28 @@ fn check_name(what: &str, name: &str) -> Result<(), String> {
 }
 
 impl InputSpec {
+    /// The format to write it in: the oldest whose readers follow its recipe.
+    pub fn format(&self) -> u32 {
+        match self.recipe {
+            Some(recipe) if !recipe.interpolation.antialiases() => 5,
+            Some(_) => 4,
+            None => 3,
+        }
+    }
+
+    pub(crate) fn check_recipe(&self) -> Result<(), String> {
+        let Some(Recipe { resize_to: [height, width], .. }) = self.recipe else {
+            require!(self.resize != Resize::Pad, "padding needs an `input.recipe`");
+            return Ok(());
+        };
+        require!(
+            (self.size().height..=MAX_RESIZED_SIDE).contains(&height)
+                && (self.size().width..=MAX_RESIZED_SIDE).contains(&width),
+            "`input.recipe.resize_to` must be from the model's size to {MAX_RESIZED_SIDE} a side"
+        );
+        Ok(())
+    }
+
     pub fn validate(&self) -> Result<(), String> {
         let (shape, channels) = (self.shape, self.size().channels);
         require!(

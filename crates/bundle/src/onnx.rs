@@ -176,8 +176,9 @@ pub const INT32: i32 = 6;
 pub const INT64: i32 = 7;
 pub const BOOL: i32 = 9;
 pub const FLOAT16: i32 = 10;
+pub const BFLOAT16: i32 = 16;
 /// The two floats of 16 bits.
-pub const HALVES: [i32; 2] = [FLOAT16, 16];
+pub const HALVES: [i32; 2] = [FLOAT16, BFLOAT16];
 
 #[derive(Message)]
 pub struct Port {

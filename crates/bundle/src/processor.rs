@@ -44,6 +44,11 @@ impl Processor {
         shared
     }
 
+    /// The other's instruction sets that it does not have.
+    pub fn lacks<'a>(&self, other: &'a Self) -> Vec<&'a str> {
+        other.instruction_sets.iter().map(String::as_str).filter(|it| !self.has(it)).collect()
+    }
+
     /// Whether its quickest int8 kernels add pairs of products in 16 bits, which can overflow.
     pub fn can_saturate(&self) -> bool {
         self.has("avx2") && !self.has_vnni()

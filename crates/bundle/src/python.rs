@@ -22,6 +22,9 @@ const FIND_MISSING: &str = "import sys
 from importlib.util import find_spec
 print(next((module for module in sys.argv[1:] if not find_spec(module)), ''))";
 
+/// PyPI's PyTorch for x86 brings 4 GB of CUDA, and a wheel cannot name another index itself.
+const CPU_TORCH: &str = "https://download.pytorch.org/whl/cpu";
+
 /// One of the wheel's optional sets of dependencies.
 pub struct Extra {
     pub name: &'static str,
@@ -56,7 +59,7 @@ impl Extra {
             bail!(
                 "{purpose} needs the `{name}` extra, and `{shown}` has no `{missing}`\n\
                  hint: in a checkout run `{in_checkout}`; with a wheel run \
-                 `{shown} -m pip install 'WHEEL[{name}]'`"
+                 `{shown} -m pip install 'WHEEL[{name}]' --extra-index-url {CPU_TORCH}`"
             );
         }
         let mut command = Command::new(python);

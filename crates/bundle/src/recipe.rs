@@ -4,11 +4,6 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::manifest::{InputSpec, require};
-
-/// A photo is never resized to more than this on the side that has to fit.
-const MAX_RESIZED_SIDE: usize = 1 << 16;
-
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
 #[serde(rename_all = "lowercase")]
 pub enum Resize {
@@ -101,29 +96,5 @@ impl Recipe {
             rounding: Rounding::default(),
             pad_colour: [0; 3],
         }
-    }
-}
-
-impl InputSpec {
-    /// The format to write it in: the oldest whose readers follow its recipe.
-    pub fn format(&self) -> u32 {
-        match self.recipe {
-            Some(recipe) if !recipe.interpolation.antialiases() => 5,
-            Some(_) => 4,
-            None => 3,
-        }
-    }
-
-    pub(crate) fn check_recipe(&self) -> Result<(), String> {
-        let Some(Recipe { resize_to: [height, width], .. }) = self.recipe else {
-            require!(self.resize != Resize::Pad, "padding needs an `input.recipe`");
-            return Ok(());
-        };
-        require!(
-            (self.size().height..=MAX_RESIZED_SIDE).contains(&height)
-                && (self.size().width..=MAX_RESIZED_SIDE).contains(&width),
-            "`input.recipe.resize_to` must be from the model's size to {MAX_RESIZED_SIDE} a side"
-        );
-        Ok(())
     }
 }

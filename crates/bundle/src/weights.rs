@@ -70,6 +70,16 @@ pub fn check_whole(model: &[u8]) -> Result<()> {
     Ok(())
 }
 
+/// The other files that its weights are in, as it names them.
+pub fn files_named(model: &[u8]) -> Result<BTreeSet<String>> {
+    let mut files = BTreeSet::new();
+    rewrite(model, Part::Model, 0, &mut |tensor| {
+        files.insert(Place::decode(tensor)?.file()?.to_owned());
+        Ok(Vec::new())
+    })?;
+    Ok(files)
+}
+
 /// The model that was read from `path` with all its weights inside, and the files that they came from.
 pub fn as_one_file(model: Vec<u8>, path: &Path) -> Result<(Vec<u8>, BTreeSet<String>)> {
     let (mut files, mut room) = (BTreeSet::new(), MOST_BYTES.saturating_sub(model.len() as u64));

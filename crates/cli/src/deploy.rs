@@ -2,6 +2,8 @@
 //! needs no runtime.
 
 use tailcut_fleet::commands::{answers, deploy};
+use tailcut_fleet::timing;
+use tailcut_objects::Local;
 use tailcut_runtime::{bare, recorder};
 
 #[derive(clap::Args)]
@@ -35,8 +37,9 @@ pub fn record_answers(args: AnswersArgs) -> anyhow::Result<()> {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let scratch = tempfile::tempdir()?;
+    let source = Local::model(&args.deploy.bundle)?;
     let mut is_left_alone = false;
-    let opened = bare::open(&args.deploy.bundle, &args.bare, scratch.path(), |manifest| {
+    let opened = bare::open(&source, &args.bare, scratch.path(), |manifest| {
         is_left_alone = args.deploy.leaves_alone(&manifest.model)?;
         args.deploy.stored(manifest)
     });
@@ -49,5 +52,6 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         None => (bundle, None),
     };
     notes.iter().for_each(|note| eprintln!("note: {note}"));
-    deploy::run(args.deploy, bundle, took)
+    let described = timing::source::<bare::Args>(&args.deploy.bundle);
+    deploy::run(args.deploy, bundle, took, &described)
 }

@@ -19,8 +19,8 @@ pub enum Command {
     Sim(tailcut_sim::command::Args),
     /// Draws random workloads, and prints those on which `auto` loses to a simpler policy.
     SimRandom(tailcut_sim::random::Args),
-    /// Finds the fewest servers on which each policy meets a workload's deadline.
-    Plan(tailcut_sim::plan::Args),
+    /// Sizes a fleet for a bundle and a rate, or finds the fewest servers that each policy needs for a workload.
+    Plan(crate::plan::Args),
     /// Watches your present servers, or reads a log of them, and forecasts what each policy would miss.
     Survey(tailcut_survey::Args),
     #[command(hide = true)]
@@ -35,7 +35,7 @@ pub fn run(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Sim(args) => tailcut_sim::command::run(args),
         Command::SimRandom(args) => tailcut_sim::random::run(args),
-        Command::Plan(args) => tailcut_sim::plan::run(args),
+        Command::Plan(args) => crate::plan::run(args),
         Command::Survey(args) => tailcut_survey::run(args),
         Command::Demo(args) => demo::run(args),
         Command::Up(args) => up::run(args),

@@ -5,15 +5,18 @@
 use std::io::{self, IsTerminal};
 
 use anyhow::{Result, bail};
+use tailcut_fleet::hints::complete;
 use tailcut_observe::log::{BackgroundStderr, flush};
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::fmt::writer::BoxMakeWriter;
 
 /// A process that `serves_queries` drops lines rather than wait for stderr. Any other command keeps
-/// its lines in order with the rest of its output.
-pub fn start(serves_queries: bool) -> Result<()> {
-    let filter = EnvFilter::try_from_env("TAILCUT_LOG")
-        .unwrap_or_else(|_| EnvFilter::new("info,object_store=warn"));
+/// its lines in order with the rest of its output. Only a process that `runs_a_server` says how each
+/// copy of a model runs, since commands such as `eval` load dozens.
+pub fn start(serves_queries: bool, runs_a_server: bool) -> Result<()> {
+    let runtime = if runs_a_server { "info" } else { "warn" };
+    let usual = format!("info,object_store=warn,tailcut_runtime={runtime}");
+    let filter = EnvFilter::try_from_env("TAILCUT_LOG").unwrap_or_else(|_| EnvFilter::new(usual));
     let writer = if serves_queries {
         BoxMakeWriter::new(|| BackgroundStderr)
     } else {
@@ -34,9 +37,9 @@ pub fn fatal(error: &anyhow::Error) {
         return tracing::error!("{error:#}");
     }
     flush();
-    eprintln!("error: {error}");
+    eprintln!("error: {}", complete(&error.to_string()));
     for cause in error.chain().skip(1) {
-        eprintln!("  caused by: {cause}");
+        eprintln!("  caused by: {}", complete(&cause.to_string()));
     }
 }
 

@@ -1,10 +1,13 @@
 //! The `tailcut` command. Each subcommand lives in the crate that does its work.
 
 mod allocator;
+mod copies;
 mod deploy;
 #[cfg_attr(not(feature = "lab"), path = "no_lab.rs")]
 mod lab;
 mod log;
+#[cfg(feature = "lab")]
+mod plan;
 mod settings;
 mod train;
 
@@ -24,7 +27,7 @@ enum Command {
     Frontend(tailcut_frontend::Args),
     /// Runs beside a caller, speaks what a frontend speaks, and hides frontends' faults.
     Proxy(tailcut_proxy::Args),
-    /// Tags a folder of photos in the background, and carries on if it is run again.
+    /// Tags a folder or a bucket of photos in the background, and carries on if it is run again.
     Tag(tailcut_tag::Args),
     /// Stores a bundle or a bare ONNX model durably, as a version that the fleet can serve.
     Deploy(deploy::Args),
@@ -44,6 +47,8 @@ enum Command {
     RecordAnswers(deploy::AnswersArgs),
     /// Serves a live web page of the fleet, and its nodes as targets for Prometheus.
     Watch(tailcut_observe::live::command::Args),
+    /// Finds the cheapest way to serve your model, writes its bundle, and sizes a fleet.
+    Tune(train::TuneArgs),
     /// Trains the parity model for your model, and writes a bundle.
     Train(train::Args),
     /// Measures a bundle's reconstructions on held-out images.
@@ -53,6 +58,9 @@ enum Command {
     /// Runs a model for `deploy`, in a process of its own.
     #[command(hide = true)]
     RunProbes(tailcut_runtime::recorder::RecorderArgs),
+    /// Keeps a copy of objects for `train`.
+    #[command(hide = true)]
+    CopyObjects(copies::Args),
     /// Loads a model for a server, and starts its workers.
     #[command(hide = true)]
     LoadModel,
@@ -70,11 +78,13 @@ fn run(command: Command) -> anyhow::Result<()> {
     }
     match command {
         Command::Lab(command) => lab::run(command),
+        Command::Tune(args) => train::tune(args),
         Command::Train(args) => train::run(args),
-        Command::Eval(args) => tailcut_runtime::eval::run(args),
+        Command::Eval(args) => copies::eval(args),
         Command::Deploy(args) => deploy::run(args),
         Command::RecordAnswers(args) => deploy::record_answers(args),
         Command::RunProbes(args) => tailcut_runtime::recorder::run_recorder(args),
+        Command::CopyObjects(args) => copies::keep(args),
         Command::LoadModel => tailcut_server::run_loader(allocator::keep_freed_memory),
         Command::DecodeHeif => tailcut_photo::run_decoder(),
         Command::Undeploy(args) => commands::undeploy::run(args),
@@ -127,7 +137,8 @@ fn main() -> ExitCode {
     let is_server = matches!(command, Ok(Command::Server(_)));
     let serves_queries =
         matches!(command, Ok(Command::Server(_) | Command::Frontend(_) | Command::Proxy(_)));
-    let result = log::start(serves_queries).and_then(|()| run(command?));
+    let runs_a_server = is_server || matches!(command, Ok(Command::LoadModel));
+    let result = log::start(serves_queries, runs_a_server).and_then(|()| run(command?));
     let result = result.inspect_err(log::fatal);
     tailcut_observe::log::flush();
     if is_server {

@@ -1,4 +1,4 @@
-//! `tailcut train` hands over to the Python package that is installed with this executable.
+//! `tailcut train` and `tailcut tune` hand over to the Python package that is installed with this executable.
 
 use std::ffi::OsString;
 use std::os::unix::process::CommandExt;
@@ -25,12 +25,33 @@ pub struct Args {
     arguments: Vec<OsString>,
 }
 
-/// The trainer takes this process's place, signals and exit status.
+#[derive(clap::Args)]
+#[command(disable_help_flag = true)]
+pub struct TuneArgs {
+    /// Passed to the tuner. See `tailcut tune --help`.
+    #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
+    arguments: Vec<OsString>,
+}
+
 pub fn run(args: Args) -> anyhow::Result<()> {
-    if let Some(step) = args.step {
-        return step.run();
+    match args.step {
+        Some(step) => step.run(),
+        None => hand_over(&TRAIN, "tailcut.train", args.arguments),
     }
-    let mut trainer = TRAIN.command("tailcut.train")?;
-    let error = trainer.args(args.arguments).exec();
-    Err(error).with_context(|| format!("cannot run `{}`", trainer.get_program().display()))
+}
+
+pub fn tune(args: TuneArgs) -> anyhow::Result<()> {
+    let modules = &["onnx", "PIL", "matplotlib", "tqdm"];
+    hand_over(
+        &Extra { name: "tune", purpose: "tuning", modules, ..TRAIN },
+        "tailcut.tune",
+        args.arguments,
+    )
+}
+
+/// Python takes this process's place, signals and exit status.
+fn hand_over(extra: &Extra, module: &str, arguments: Vec<OsString>) -> anyhow::Result<()> {
+    let mut python = extra.command(module)?;
+    let error = python.args(arguments).exec();
+    Err(error).with_context(|| format!("cannot run `{}`", python.get_program().display()))
 }

@@ -128,6 +128,8 @@ fn until(mut condition: impl FnMut() -> bool) {
 fn job(id: u64, start_within: Duration) -> Job<Bytes> {
     let bundle = Bundle::open(BUNDLE).unwrap();
     Job {
+        width: 1,
+        borrows_at: None,
         id: JobId(id),
         bundle: bundle.digest(),
         role: Role::Model,
@@ -295,6 +297,7 @@ fn a_frontend_told_to_stop_answers_its_query_first() {
     say(
         &mut link,
         Update::Done {
+            sharing: tailcut_core::protocol::Sharing::NONE,
             job: id,
             bundle,
             output: vec![0.5; 10].into(),

@@ -54,6 +54,7 @@ fn answer(socket: TcpStream, runtime: &mut Runtime, mark: Digest, jobs: &AtomicU
                 let output = runtime.run(job.role, &job.input).unwrap();
                 let (queued, ran) = Default::default();
                 replies.push(Update::Done {
+                    sharing: tailcut_core::protocol::Sharing::NONE,
                     job: job.id,
                     bundle: mark,
                     output,

@@ -13,6 +13,7 @@ pub mod frontend;
 mod numerics;
 mod point;
 pub mod protocol;
+mod scaling;
 pub mod server;
 mod time;
 
@@ -20,7 +21,8 @@ pub use clock::PeerClock;
 use code::SMALLER;
 pub use code::{Code, ParitySize, ROUNDING, Rebuilt};
 pub use point::Point;
-pub use protocol::{Digest, Fingerprint, Output, Role, SizeId};
+pub use protocol::{Digest, Fingerprint, Output, Role, SizeId, WIDEST};
+pub use scaling::Scaling;
 pub use time::Time;
 
 /// It is wasteful for a job to stop one that is this many times as long.

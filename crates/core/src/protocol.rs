@@ -14,6 +14,8 @@ use crate::Time;
 
 /// A server queues no more jobs than this. Only very long deadlines let a queue come near it.
 pub const QUEUED_PER_LANE: usize = 256;
+/// No job has more lanes than this. Our kernels' phases have too few pieces for more.
+pub const WIDEST: u8 = 8;
 
 /// A version of this protocol. A link speaks the newest that both of its ends know.
 ///
@@ -22,7 +24,7 @@ pub const QUEUED_PER_LANE: usize = 256;
 pub struct Version(pub u8);
 
 impl Version {
-    /// That of the release before this one.
+    /// The version that release 0.5 speaks.
     pub const V6: Self = Self(6);
     pub const V7: Self = Self(7);
 
@@ -161,7 +163,7 @@ pub struct Priority(pub u8);
 impl Priority {
     /// The default, which nothing goes before.
     pub const LIVE: Self = Self(0);
-    /// That of a slow model's query, for as long as it has time to be run again.
+    /// The priority of a slow model's query, for as long as it has time to be run again.
     pub const PATIENT: Self = Self(u8::MAX - 1);
     /// It takes only lanes that no other query needs.
     pub const BACKGROUND: Self = Self(u8::MAX);
@@ -195,6 +197,10 @@ pub struct Job<I> {
     pub start_by: Time,
     /// If it is expected to queue for longer than this, the frontend would sooner try another server.
     pub patience: Duration,
+    /// The lanes that it is to hold, if its server can share it among so many. Version 6 has 1.
+    pub width: u8,
+    /// From then on it is short of time, and may also use lanes that are idle. In version 6 it never does.
+    pub borrows_at: Option<Time>,
     /// Redundant work: a parity query or a second copy. It counts against the spare capacity.
     pub extra: bool,
     /// Its input may have crashed a backend, so a server that has one is to run it on its own CPU.
@@ -219,6 +225,8 @@ impl<I> Job<I> {
             sent_at: self.sent_at,
             start_by: self.start_by,
             patience: self.patience,
+            width: self.width,
+            borrows_at: self.borrows_at,
             extra: self.extra,
             cpu_only: self.cpu_only,
             priority: self.priority,
@@ -312,7 +320,7 @@ pub struct ToFrontend<O> {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Load {
-    /// Jobs running or queued for other frontends. Each frontend knows its own better.
+    /// The lanes that other frontends' jobs hold or wait for. Each frontend knows its own better.
     /// Jobs that would [yield](Priority::yields) to a query do not count.
     pub others: u16,
     /// The recent share of lane time spent on any job, in percent.
@@ -389,6 +397,7 @@ pub enum Update<O> {
         queued: Duration,
         ran: Duration,
         ran_on: RanOn,
+        sharing: Sharing,
     },
     Dropped {
         job: JobId,
@@ -417,6 +426,34 @@ pub enum Update<O> {
     Epochs(Arc<[u8]>),
     /// Nothing has finished, but the server is alive.
     Heartbeat,
+}
+
+/// How a job was shared among its server's lanes. In version 6 none is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Sharing {
+    /// The most lanes that such a job can have there.
+    pub widest: u8,
+    /// The lanes that it had on average beside its first, in hundredths.
+    pub more_lanes: u16,
+    /// By how many percent it would have taken longer on one.
+    pub saved_percent: u16,
+}
+
+impl Sharing {
+    pub const NONE: Self = Self { widest: 1, more_lanes: 0, saved_percent: 0 };
+
+    pub fn new(widest: u8, lanes: f32, speedup: f32) -> Self {
+        let [more_lanes, saved_percent] = [lanes, speedup].map(|it| (100.0 * it - 99.5) as u16);
+        Self { widest, more_lanes, saved_percent }
+    }
+
+    pub fn lanes(self) -> f32 {
+        (1.0 + f32::from(self.more_lanes) / 100.0).min(WIDEST.into())
+    }
+
+    pub fn speedup(self) -> f32 {
+        1.0 + f32::from(self.saved_percent) / 100.0
+    }
 }
 
 /// What computed an output.

@@ -227,6 +227,30 @@ fn our_own_pause_is_not_taken_for_a_frontends_silence() {
 }
 
 #[test]
+fn a_short_stall_of_our_own_path_moves_no_call() {
+    let mut scene = Scene::new(8);
+    scene.frozen = scene.links.iter().map(|(link, _)| *link).collect();
+    for _ in 0..15 {
+        scene.call(None);
+        scene.wait_ms(1);
+    }
+    assert_eq!(scene.sent.len(), 15);
+}
+
+#[test]
+fn a_patient_call_does_not_move_for_a_silence_that_moves_a_hasty_one() {
+    let mut scene = Scene::new(1);
+    let link = scene.call(Some(Duration::from_secs(10)));
+    scene.call(None);
+    scene.frozen.push(link);
+    scene.list(0..2);
+    scene.wait_ms(100);
+    assert_eq!(Vec::from_iter(scene.sent.iter().map(|it| it.id.0)), [1, 2, 2]);
+    scene.wait_ms(200);
+    assert_eq!(scene.sent.len(), 4);
+}
+
+#[test]
 fn the_deadline_holds_when_every_frontend_is_frozen() {
     for timeout in [None, Some(DEADLINE)] {
         let mut scene = Scene::new(8);
@@ -297,7 +321,7 @@ fn frontends_that_keep_falling_silent_get_a_tenth_more_calls_at_most() {
 }
 
 #[test]
-fn it_follows_the_list_and_spreads_calls_over_those_that_are_ready() {
+fn a_client_follows_the_list_of_frontends_and_spreads_calls_over_the_ready_ones() {
     let mut scene = Scene::new(2);
     scene.list(1..4);
     let names: Vec<_> = scene.links.iter().map(|(_, name)| name.as_str()).collect();
@@ -328,7 +352,7 @@ fn a_frontend_whose_photos_wait_gets_fewer_calls_for_a_while() {
 }
 
 #[test]
-fn it_keeps_to_a_subset_of_a_large_fleet() {
+fn a_client_keeps_to_a_subset_of_a_large_fleet() {
     assert_eq!(Scene::new(2000).links.len(), 64);
 }
 
@@ -470,6 +494,23 @@ fn a_long_path_does_not_pass_for_a_silence() {
 }
 
 #[test]
+fn a_path_that_has_grown_longer_soon_stops_passing_for_a_silence() {
+    let (mut scene, mut copies) = (scene_that_connected_in(0), Vec::new());
+    for _ in 0..400 {
+        let (first, link) = (scene.sent.len(), scene.call(Some(Duration::from_millis(400))));
+        scene.wait_ms(60);
+        let (id, held, server) = (scene.sent[first].id, Duration::ZERO, Point(0));
+        let message = FromFrontend::Receipt { id, receipt: "", timeout: DEADLINE, held, server };
+        scene.handle(Event::Message { link, message });
+        scene.respond(first, "answer", None);
+        scene.frozen.clone().into_iter().for_each(|link| scene.alive(link, true));
+        scene.wait_ms(100);
+        copies.push(scene.sent.len() - first);
+    }
+    assert_eq!((copies[0], copies[200..].iter().max()), (2, Some(&1)));
+}
+
+#[test]
 fn a_slow_start_passes_for_a_long_path_only_until_a_quick_receipt() {
     let mut scene = scene_that_connected_in(1000);
     for call in 0..100 {
@@ -548,6 +589,53 @@ fn a_frontend_that_lags_is_avoided_until_its_pings_are_quick_again() {
     scene.frozen.clear();
     play_with_refusals(&mut scene, &[], 4);
     assert!(play_with_refusals(&mut scene, &[], 1).iter().filter(|&&it| it == slow).count() > 80);
+}
+
+/// Makes a call every 10 ms for `seconds`, while `starved` is paused for 20 ms in each 70. Returns its calls.
+fn play_with_a_starved_frontend(scene: &mut Scene, starved: LinkId, seconds: u64) -> usize {
+    let first = scene.sent.len();
+    for turn in 0..100 * seconds {
+        scene.frozen = Vec::from_iter((turn % 7 < 2).then_some(starved));
+        if turn % 7 == 2 {
+            scene.alive(starved, true);
+        }
+        let link = scene.call(None);
+        if !scene.frozen.contains(&link) {
+            scene.acknowledge("receipt");
+        }
+        scene.wait_ms(10);
+        scene.respond(scene.sent.len() - 1, "answer", None);
+    }
+    scene.frozen.clear();
+    scene.alive(starved, true);
+    scene.sent[first..].iter().filter(|it| it.link == starved).count()
+}
+
+#[test]
+fn a_frontend_that_is_prompt_between_its_pauses_is_avoided_until_they_end() {
+    let mut scene = Scene::new(4);
+    let (starved, _) = scene.links[0];
+    play_with_a_starved_frontend(&mut scene, starved, 3);
+    assert_eq!(play_with_a_starved_frontend(&mut scene, starved, 10), 0);
+    play_with_refusals(&mut scene, &[], 6);
+    assert!(play_with_refusals(&mut scene, &[], 1).contains(&starved));
+}
+
+#[test]
+fn a_call_moves_sooner_where_answers_are_quick() {
+    let mut scene = Scene::new(3);
+    for call in 0..1000 {
+        scene.call(None);
+        scene.acknowledge("receipt");
+        scene.wait_ms(15);
+        scene.respond(call, "answer", None);
+    }
+    assert_eq!(scene.client.status(scene.now).stats.pings, 0);
+    let link = scene.call(None);
+    scene.acknowledge("receipt");
+    scene.frozen.push(link);
+    scene.wait_ms(25);
+    assert_eq!(scene.sent.len(), 1002);
 }
 
 #[test]
@@ -665,6 +753,47 @@ fn a_queue_on_the_way_gets_calls_shed_and_neither_a_long_way_nor_a_freeze_does()
     assert!(!are_shed(|sent| sent + 40));
     assert!(!are_shed(|sent| if sent < 100 { sent } else { sent + 20 }));
     assert!(!are_shed(|sent| if sent < 100 { sent } else { sent.max(600) }));
+}
+
+#[test]
+fn calls_that_never_arrive_whole_get_others_shed_until_their_way_is_empty() {
+    let mut scene = Scene::new(1);
+    scene.frozen.push(scene.links[0].0);
+    for _ in 0..300 {
+        let link = scene.call(None);
+        // A frontend says so while it reads long calls.
+        scene.alive(link, true);
+        scene.wait_ms(1);
+    }
+    assert!(scene.outcomes.contains(&Err(Refusal::Overloaded)));
+
+    scene.wait_ms(300);
+    let before = scene.sent.len();
+    scene.call(None);
+    assert_eq!(scene.sent.len(), before + 1);
+}
+
+#[test]
+fn calls_stop_being_shed_once_they_are_answered_though_their_way_stays_uneven() {
+    let (mut scene, mut on_the_way) = (Scene::new(1), Vec::new());
+    scene.frozen.push(scene.links[0].0);
+    let mut shed = Vec::new();
+    for ms in 0..1900 {
+        let before = scene.sent.len();
+        scene.call(None);
+        let takes = match ms {
+            ..100 => 1,
+            100..500 => 70,
+            _ => 20,
+        };
+        on_the_way.extend((before..scene.sent.len()).map(|call| (call, ms + takes)));
+        shed.extend((scene.sent.len() == before).then_some(ms));
+        for (call, _) in on_the_way.extract_if(.., |it| it.1 <= ms) {
+            scene.respond(call, "answer", None);
+        }
+        scene.wait_ms(1);
+    }
+    assert!(matches!(shed.last(), Some(..1800)), "{:?}", shed.last());
 }
 
 #[test]

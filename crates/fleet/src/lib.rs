@@ -9,6 +9,7 @@
 
 mod backoff;
 mod files;
+pub mod hints;
 pub mod timing;
 mod validation;
 

@@ -1,21 +1,16 @@
 //! A model's measured time beside its deadline, as `up`, `deploy` and `status` give it.
 
 use std::fmt;
+use std::path::Path;
 
 use serde::Serialize;
 
-/// ResNet-50's. Until int8 has been timed for a model, it is worth trying if this would do.
-const BEST_INT8_TIME: f64 = 0.3;
-/// The remedy for a bundle, whose source and flags we do not know.
-pub const TRAIN_IN_INT8: &str = "a version from `tailcut train --serve int8`";
+use crate::hints::quoted;
 
 #[derive(Clone, Copy, Debug, Serialize)]
 pub struct Timing {
     pub inference_ms: f64,
     pub deadline_ms: f64,
-    /// From [`tailcut_bundle::Manifest::int8_time`].
-    #[serde(skip)]
-    pub int8_time: Option<f64>,
 }
 
 impl Timing {
@@ -29,20 +24,19 @@ impl Timing {
         ((4.0 * self.inference_ms / 10.0).ceil() * 10.0).min(60_000.0)
     }
 
-    /// What to do if it does not fit: serve `in_int8` if that would, since it saves servers too, and
-    /// otherwise give `deadline_flag` a larger value.
-    pub fn remedy(self, in_int8: &str, deadline_flag: &str) -> String {
-        let inference_ms = self.inference_ms * self.int8_time.unwrap_or(BEST_INT8_TIME);
-        if (Self { inference_ms, ..self }).fits() {
-            let takes = if self.int8_time.is_some() {
-                "should take about"
-            } else {
-                "may take as little as"
-            };
-            format!("serve {in_int8}, which {takes} {inference_ms:.0} ms")
-        } else {
-            format!("allow a longer deadline with `{deadline_flag} {}`", self.enough_ms())
-        }
+    /// What to do if it does not fit: tune the model `name`, which saves servers too, or give
+    /// `deadline_flag` a larger value. `source` is the model as a shell takes it, with its flags.
+    pub fn remedy(self, name: &str, source: &[String], deadline_flag: &str) -> String {
+        let outs = (1..).map(|it| format!("{name}-tuned-{it}"));
+        let out = outs.into_iter().find(|it| !Path::new(it).exists()).unwrap_or_default();
+        format!(
+            "find a quicker way to serve it with `tailcut tune {} --data PHOTOS --name {name} \
+             --deadline-ms {} --out {out}`, where PHOTOS is a folder of your photos; or allow a \
+             longer deadline with `{deadline_flag} {}`",
+            source.join(" "),
+            self.deadline_ms.ceil(),
+            self.enough_ms()
+        )
     }
 }
 
@@ -60,30 +54,16 @@ pub fn configure_deadline(model: &str) -> String {
     format!("tailcut configure {model} --default-deadline-ms")
 }
 
-/// The `in_int8` for what the user has named: a bundle, or a model that `train` takes too.
-pub fn in_int8(source: &std::path::Path) -> String {
-    if source.join(tailcut_bundle::manifest::MANIFEST_FILE).exists() {
-        return TRAIN_IN_INT8.into();
-    }
-    format!(
-        "the bundle from `tailcut train --model {} --data PHOTOS --serve int8 --weights none --out BUNDLE` \
-         (with any flags that describe the model here)",
-        source.display()
-    )
+/// The `source` for a model that this process was given, with the flags of `A` that describe it.
+pub fn source<A: clap::Args>(model: &Path) -> Vec<String> {
+    [vec![quoted(&model.to_string_lossy())], crate::hints::given::<A>(&["name", "version"])]
+        .concat()
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn int8_is_the_remedy_only_where_it_would_be_enough() {
-        let remedy = |inference_ms, int8_time| {
-            Timing { inference_ms, deadline_ms: 60.0, int8_time }.remedy("X", "--deadline-ms")
-        };
-        assert_eq!(remedy(80.0, None), "serve X, which may take as little as 24 ms");
-        assert_eq!(remedy(80.0, Some(0.3)), "serve X, which should take about 24 ms");
-        assert_eq!(remedy(110.0, None), "allow a longer deadline with `--deadline-ms 440`");
-        assert_eq!(remedy(41.0, Some(1.0)), "allow a longer deadline with `--deadline-ms 170`");
-    }
+/// The `remedy` for a time that was measured on one core.
+pub fn beside_sharing(remedy: &str) -> String {
+    format!(
+        "a server can give most models several of its cores for a query. If that is not enough, or \
+         to need fewer cores, {remedy}"
+    )
 }

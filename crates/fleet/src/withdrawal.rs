@@ -33,13 +33,13 @@ pub enum Ended<'a> {
 }
 
 /// An order's effect on one model, as the store has it.
-struct Order<'a> {
+struct OrderEffect<'a> {
     model: &'a str,
     ended: Ended<'a>,
     contents: Contents,
 }
 
-impl Order<'_> {
+impl OrderEffect<'_> {
     fn is_known_to(&self, node: &Report) -> bool {
         let Self { model, contents, .. } = self;
         let settings = contents.settings.get(*model).filter(|_| self.ended == Ended::Terms);
@@ -139,7 +139,8 @@ pub async fn confirm(
     ended: Ended<'_>,
     are_down: bool,
 ) -> Result<Unconfirmed> {
-    let read = async || anyhow::Ok(Order { model, ended, contents: Contents::read(store).await? });
+    let read =
+        async || anyhow::Ok(OrderEffect { model, ended, contents: Contents::read(store).await? });
     let (given, began) = (read().await?, Instant::now());
     // By their records' keys, once the order has been pushed.
     let mut acknowledged = None::<BTreeSet<String>>;

@@ -32,7 +32,7 @@ pub struct Catalog {
     pub reloads: Arc<watch::Sender<BTreeMap<String, Reload>>>,
     /// The default deadlines that have been configured, by model. Proxies must hear of a change.
     pub deadlines: Arc<watch::Sender<BTreeMap<String, Option<Duration>>>>,
-    /// Likewise.
+    /// The versions that this frontend has of each model. Proxies must hear of a change.
     pub stocks: Arc<watch::Sender<Inventory>>,
 }
 

@@ -112,6 +112,7 @@ fn converse(socket: TcpStream, conduct: Conduct, seen: &Seen) -> Result<(), Link
                     queued,
                     ran,
                     ran_on: Default::default(),
+                    sharing: tailcut_core::protocol::Sharing::NONE,
                 },
             )?;
         }
@@ -343,7 +344,7 @@ async fn the_lines_between_a_copy_of_the_audit_log_and_its_emptying_are_written_
 }
 
 #[tokio::test]
-async fn so_are_those_between_a_copy_and_a_deletion_as_in_a_move_to_another_disk() {
+async fn the_lines_between_a_copy_of_the_audit_log_and_its_deletion_are_written_again() {
     let [dir, archive] = [(); 2].map(|()| tempfile::tempdir().unwrap());
     let log = dir.path().join("audit.jsonl");
     let rebuild = auditing(&log).await;

@@ -5,13 +5,18 @@
 
 use std::ops::Range;
 
-use crate::product::{Arithmetic, Matrix, Rows};
+use crate::product::{Arithmetic, Matrix, Rows, TILE};
 use crate::run::{Pieces, Run};
 use crate::simd::Vector;
-use crate::tensor::{Tensor, Window};
+use crate::tensor::{Parts, Tensor, Window};
 
 /// The inputs and outputs of so many pixels stay in the core's own cache.
 pub const BAND: usize = 320;
+/// A layer has so many pieces if it can, for threads to share. But a smaller band than this would spend
+/// its time fetching weights, and fewer tiles of channels in looking for zeros.
+const PIECES: usize = 8;
+const LEAST_BAND: usize = 98;
+const LEAST_TILES: usize = 4;
 
 /// What outputs are clipped to, as bits.
 #[derive(Clone, Copy, Hash)]
@@ -124,35 +129,66 @@ impl Filter {
     }
 }
 
+/// Each piece is a band of pixels, for a slice of the output's channels.
 #[derive(Hash)]
 pub struct Convolution {
     /// It is padded already.
-    pub input: Tensor,
-    pub stride: usize,
-    pub matrices: Vec<Matrix>,
-    pub addend: Option<Tensor>,
-    pub limits: Limits,
-    pub output: Tensor,
+    input: Tensor,
+    stride: usize,
+    bands: Parts,
+    slices: Vec<Slice>,
+    addend: Option<Tensor>,
+    limits: Limits,
+    output: Tensor,
 }
 
-impl Pieces for Convolution {
-    unsafe fn run<V: Vector>(&self, _: usize, run: &mut Run) {
-        unsafe { self.bands_in_turn::<V>(run) };
-    }
+#[derive(Hash)]
+struct Slice {
+    first_channel: usize,
+    parts: Vec<Matrix>,
 }
 
 impl Convolution {
-    unsafe fn bands_in_turn<V: Vector>(&self, run: &mut Run) -> Option<()> {
-        let Self { input, stride, addend, limits, output, .. } = *self;
-        let floats = Floats { output: run.at(output), addend: addend.map(|it| run.at(it)), limits };
-        for band in output.bands(BAND).iter() {
-            run.begin_band(band.end == output.height)?;
-            run.choose_pixels(band, output.width, |y, x| {
-                (input.place(y * stride, x * stride), output.place(y, x))
-            });
-            unsafe { convolve::<V>(&self.matrices, input, floats, run) };
+    pub fn new(
+        (packed, lanes): (&mut Vec<f32>, usize),
+        filter: &Filter,
+        (input, addend): (Tensor, Option<Tensor>),
+        output: Tensor,
+    ) -> Self {
+        let bands = output.bands((output.pixels() / PIECES).clamp(LEAST_BAND, BAND));
+        let tiles = output.words.div_ceil(TILE * lanes);
+        let slices =
+            Parts::new(tiles, tiles.div_ceil(PIECES.div_ceil(bands.count)).max(LEAST_TILES));
+        let slice = |tiles: Range<usize>| {
+            let channels = tiles.start * TILE * lanes..output.words.min(tiles.end * TILE * lanes);
+            let pack = |part| filter.pack((packed, lanes), (input, 0), part, channels.clone());
+            Slice { first_channel: channels.start, parts: (0..filter.parts()).map(pack).collect() }
+        };
+        let (slices, stride) = (slices.iter().map(slice).collect(), filter.window.stride);
+        Self { input, stride, bands, slices, addend, limits: filter.limits, output }
+    }
+}
+
+impl Pieces for Convolution {
+    fn count(&self) -> usize {
+        self.slices.len() * self.bands.count
+    }
+
+    unsafe fn run<V: Vector>(&self, piece: usize, run: &mut Run) {
+        let Self { input, stride, bands, addend, limits, output, .. } = *self;
+        let Slice { first_channel, parts } = &self.slices[piece / bands.count];
+        let at = |tensor| run.at(tensor).wrapping_add(*first_channel);
+        let floats = Floats { output: at(output), addend: addend.map(at), limits };
+        run.choose_pixels(bands.get(piece % bands.count), output.width, |y, x| {
+            (input.place(y * stride, x * stride), output.place(y, x))
+        });
+        let mut unchecked = parts[0].words::<Floats>().start;
+        for (part, matrix) in parts.iter().enumerate() {
+            unsafe { run.multiply::<V>(matrix, input, floats.of_part(part, parts.len())) };
+            if bands.count == 1 {
+                unchecked = run.weights.finish(unchecked..matrix.words::<Floats>().end);
+            }
         }
-        Some(())
     }
 }
 

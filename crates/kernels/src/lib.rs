@@ -7,6 +7,8 @@
 
 #![expect(unsafe_code, reason = "the kernels use vector instructions, and check no bounds")]
 
+pub mod amx;
+pub mod bf16;
 mod convolution;
 pub mod crew;
 mod input;
@@ -16,6 +18,7 @@ mod planner;
 mod product;
 mod quantised;
 mod run;
+mod saturating;
 mod separable;
 mod simd;
 mod stem;
@@ -23,6 +26,7 @@ mod tensor;
 #[cfg(test)]
 mod tests;
 mod transformer;
+mod unpack;
 mod weights;
 #[cfg(target_arch = "x86_64")]
 mod x86;

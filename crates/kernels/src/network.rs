@@ -12,7 +12,7 @@ use tailcut_bundle::InputTensor;
 use crate::Failure;
 use crate::convolution::Convolution;
 use crate::crew::{self, Crew, MOST_THREADS};
-use crate::input::{Images, Input, Unpack};
+use crate::input::{Images, Input};
 use crate::layers::{Average, HardSwish, MaxPool, Output, Pad};
 use crate::quantised::{
     AveragePool, Combine, Dense, Depthwise, Excite, Lookup, Quantise, Squeeze, Winograd,
@@ -21,6 +21,7 @@ use crate::run::{Lists, Pieces, Run};
 use crate::separable::Separable;
 use crate::simd::{InstructionSet, Vector, with_vector};
 use crate::stem::Stem;
+use crate::unpack::Unpack;
 use crate::weights::{self, Weights};
 
 pub struct Network {

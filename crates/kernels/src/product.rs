@@ -93,6 +93,11 @@ impl Matrix {
         Self { at, offsets, columns: columns.len(), panel, may_skip_zeros }
     }
 
+    /// Where it is among the weights.
+    pub fn words<A: Arithmetic>(&self) -> Range<usize> {
+        self.at..self.at + self.columns * (self.offsets.len() + A::FOOTER)
+    }
+
     /// # Safety
     /// Each pixel must have every word of `offsets`, and room for every column.
     pub unsafe fn multiply<V: Vector, A: Arithmetic>(

@@ -25,6 +25,8 @@ pub trait Pieces {
 #[derive(Default)]
 pub struct Lists {
     pub places: Vec<(u32, u32)>,
+    /// The offsets of a panel whose rows are sorted.
+    pub offsets: Vec<u32>,
     nonzeros: Nonzeros,
     /// The phase and the band that they and the scratch words were prepared for.
     pub prepared: Option<(usize, usize)>,

@@ -31,9 +31,14 @@ pub trait Vector: Copy {
     /// If it [saturates](Self::SATURATES), those of one sign in each half of a word of `b` may add
     /// up to [`PAIR`] at most.
     unsafe fn add_byte_products(self, a: Self, b: Self) -> Self;
-    /// The same for two pairs of vectors, whose `b`s must be within that limit together.
-    unsafe fn add_two_byte_products(self, a: [Self; 2], b: [Self; 2]) -> Self;
-    /// The same as for one pair, with no limit.
+    /// The products of bytes, with each pair's sum in 16 bits, which saturate.
+    unsafe fn byte_products(self, b: Self) -> Self;
+    /// Itself, computed by this point. The compiler would reorder sums, and run out of registers.
+    #[inline(always)]
+    unsafe fn settled(self) -> Self {
+        self
+    }
+    /// Adds them with no such limit.
     unsafe fn add_any_byte_products(self, a: Self, b: Self) -> Self;
     /// Adds to each integer the products of two signed 16-bit halves of `a` and of `b`.
     unsafe fn add_half_products(self, a: Self, b: Self) -> Self;
@@ -102,7 +107,10 @@ pub unsafe fn load<V: Vector, const N: usize>(from: *const f32) -> [V; N] {
 #[inline(always)]
 pub fn prefetch(_line: *const f32) {
     #[cfg(target_arch = "x86_64")]
-    crate::x86::prefetch(_line);
+    // SAFETY: every x86-64 has the instruction, which takes any address.
+    unsafe {
+        std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T1 }>(_line.cast())
+    }
 }
 
 macro_rules! has {
@@ -129,15 +137,23 @@ pub enum InstructionSet {
     Avx2,
     AvxVnni,
     Avx512,
+    /// AVX-512's vectors, and [tiles](crate::amx) for most products of bytes.
+    Amx,
 }
 
 impl InstructionSet {
-    /// Those of this processor, the best first.
+    /// The sets that this processor has, the best first.
     pub fn available() -> impl Iterator<Item = Self> {
         let has_avx512 = has!("avx512f" "avx512bw" "avx512dq" "avx512vl" "avx512vnni" "popcnt");
         let has_avx2 = has!("avx2" "fma" "popcnt");
         let has_vnni = has_avx2 && has!("avxvnni");
-        let all = [(has_avx512, Self::Avx512), (has_vnni, Self::AvxVnni), (has_avx2, Self::Avx2)];
+        let has_amx = has_avx512 && crate::amx::is_available();
+        let all = [
+            (has_amx, Self::Amx),
+            (has_avx512, Self::Avx512),
+            (has_vnni, Self::AvxVnni),
+            (has_avx2, Self::Avx2),
+        ];
         all.into_iter().filter_map(|(is_there, set)| is_there.then_some(set))
     }
 
@@ -148,7 +164,7 @@ impl InstructionSet {
     pub(crate) fn lanes(self) -> usize {
         match self {
             Self::Avx2 | Self::AvxVnni => 8,
-            Self::Avx512 => 16,
+            Self::Avx512 | Self::Amx => 16,
         }
     }
 }
@@ -182,7 +198,7 @@ macro_rules! with_vector {
                 $body
             }
             #[cfg(target_arch = "x86_64")]
-            $crate::InstructionSet::Avx512 => {
+            $crate::InstructionSet::Avx512 | $crate::InstructionSet::Amx => {
                 type $vector = $crate::x86::Avx512;
                 $body
             }

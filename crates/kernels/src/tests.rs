@@ -172,13 +172,15 @@ impl Case {
 
     /// The case's shape is its second.
     fn network(&self, set: InstructionSet) -> Network {
+        self.split(set).network
+    }
+
+    fn split(&self, set: InstructionSet) -> crate::Split {
         let graph = Some(Graph::decode(&*self.graph.encode_to_vec()).unwrap());
         let (model, [_, channels, height, width]) =
             (Model { graph, ..Model::default() }, self.shape);
         let shapes = [[1, channels, height + 9, width + 2], self.shape];
-        Network::split(model.encode_to_vec().into(), &shapes, set, &|_| unreachable!())
-            .unwrap()
-            .network
+        Network::split(model.encode_to_vec().into(), &shapes, set, &|_| unreachable!()).unwrap()
     }
 
     fn check(
@@ -206,6 +208,23 @@ fn every_instruction_set_and_number_of_threads_gives_the_bits_of_plain_loops() {
     }
 }
 
+#[test]
+fn a_networks_identity_follows_each_constant_and_no_instruction_set() {
+    let Some(set) = InstructionSet::available().next() else { return };
+    let mut case = Case::new(3);
+    let first = case.split(set).identity;
+    assert!(InstructionSet::available().all(|it| case.split(it).identity == first));
+    for constant in 0..8 {
+        let flip = |case: &mut Case| {
+            let raw = &mut case.graph.initializers[constant].raw;
+            *raw = [raw[0] ^ 1].into_iter().chain(raw[1..].iter().copied()).collect();
+        };
+        flip(&mut case);
+        assert_ne!(case.split(set).identity, first, "constant {constant}");
+        flip(&mut case);
+    }
+}
+
 /// One thread, which is told to stop before the piece after so many.
 struct Stopping<'a>(&'a AtomicBool, AtomicUsize);
 
@@ -214,7 +233,7 @@ impl Crew for Stopping<'_> {
         work(&|| {
             self.0.fetch_or(self.1.fetch_sub(1, Relaxed) == 1, Relaxed);
             false
-        })
+        });
     }
 }
 

@@ -43,7 +43,7 @@ pub fn checksum(set: InstructionSet, words: &[f32]) -> u64 {
     const PRIMES: [u32; 2] = [0x9e37_79b1, 0x85eb_ca77];
     let (stripes, rest) = bytemuck::cast_slice::<_, u32>(words).as_chunks::<128>();
     // SAFETY: nothing is planned for a set that the processor lacks.
-    let streams = with_vector!(set, |V| unsafe {
+    let streams: [u32; 128] = with_vector!(set, |V| unsafe {
         entered!(V, {
             let mut streams = [0_u32; 128];
             for stripe in stripes {
@@ -147,11 +147,13 @@ impl Reader<'_> {
         self.checks.words[words].as_ptr()
     }
 
-    /// This piece is done with them, and no other piece uses them.
-    pub fn finish(&self, words: Range<usize>) {
+    /// This piece is done with them, and no other piece uses them. Returns where the rest begins that
+    /// fills no block, and so has yet to be checked.
+    pub fn finish(&self, words: Range<usize>) -> usize {
         if self.is_last_image {
             self.checks.check(words.start.div_ceil(BLOCK)..words.end / BLOCK);
         }
+        words.start.max(words.end / BLOCK * BLOCK)
     }
 
     /// Kernels call it between tiles, so that the memory works while they do.

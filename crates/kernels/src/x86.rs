@@ -64,14 +64,8 @@ macro_rules! implement_256_bits {
                 let halves = _mm_packs_epi32(low, high);
                 _mm_storel_epi64(to.cast(), _mm_packus_epi16(halves, halves))
             }
-            fn add_two_byte_products(self, a: [Self; 2], b: [Self; 2]) -> Self {
-                if !Self::SATURATES {
-                    return self.add_byte_products(a[0], b[0]).add_byte_products(a[1], b[1]);
-                }
-                let first = _mm256_maddubs_epi16(cast(a[0]), cast(b[0]));
-                let both = _mm256_add_epi16(first, _mm256_maddubs_epi16(cast(a[1]), cast(b[1])));
-                self.add_half_products(cast(both), cast(_mm256_set1_epi16(1)))
-            }
+            fn byte_products(self, b: Self) -> Self { cast(_mm256_maddubs_epi16(cast(self), cast(b))) }
+            fn settled(self) -> Self { Self(settled(self.0)) }
             fn add_any_byte_products(self, a: Self, b: Self) -> Self {
                 if !Self::SATURATES {
                     return self.add_byte_products(a, b);
@@ -144,9 +138,7 @@ implement! { Avx512(__m512), "avx512f,avx512bw,avx512dq,avx512vl,avx512vnni,popc
     fn store_bytes(self, to: *mut u8) {
         _mm_storeu_si128(to.cast(), _mm512_cvtusepi32_epi8(_mm512_max_epi32(cast(self), _mm512_setzero_si512())))
     }
-    fn add_two_byte_products(self, a: [Self; 2], b: [Self; 2]) -> Self {
-        self.add_byte_products(a[0], b[0]).add_byte_products(a[1], b[1])
-    }
+    fn byte_products(self, b: Self) -> Self { cast(_mm512_maddubs_epi16(cast(self), cast(b))) }
     fn add_any_byte_products(self, a: Self, b: Self) -> Self { self.add_byte_products(a, b) }
     fn shift_right_signed(self, bits: Self) -> Self { cast(_mm512_srav_epi32(cast(self), cast(bits))) }
     fn sub_integers(self, other: Self) -> Self { cast(_mm512_sub_epi32(cast(self), cast(other))) }
@@ -211,9 +203,12 @@ unsafe fn add_half_products(sums: __m256i, a: __m256i, b: __m256i) -> __m256i {
     unsafe { _mm256_add_epi32(sums, _mm256_madd_epi16(a, b)) }
 }
 
-/// Into the core's second cache.
-#[inline(always)]
-pub fn prefetch(line: *const f32) {
-    // SAFETY: every x86-64 has the instruction, which takes any address.
-    unsafe { _mm_prefetch::<_MM_HINT_T1>(line.cast()) }
+#[inline]
+#[target_feature(enable = "avx2")]
+fn settled(mut vector: __m256) -> __m256 {
+    // SAFETY: it does nothing.
+    unsafe {
+        std::arch::asm!("/* {0} */", inout(ymm_reg) vector, options(nostack, preserves_flags, readonly))
+    };
+    vector
 }

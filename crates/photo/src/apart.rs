@@ -15,6 +15,7 @@ use std::{env, fs, thread};
 
 use anyhow::Context;
 use bytes::Bytes;
+use rustix::pipe::fcntl_setpipe_size;
 use rustix::process::{Resource, Rlimit, Signal, set_parent_process_death_signal, setrlimit};
 use rustix::time::{ClockId, clock_gettime};
 use tailcut_bundle::manifest::InputSpec;
@@ -29,8 +30,10 @@ const NEEDS_LIBRARY: i32 = 4;
 const LACKS_MEMORY: i32 = 5;
 const IS_BOMB: i32 = 6;
 const IS_BEYOND_LIBRARY: i32 = 7;
+const IS_MISREAD: i32 = 8;
 /// Threads' stacks count against the child's limit, though little of them is used.
 const UNTOUCHED_BYTES: u64 = 256 << 20;
+const PIPE_BYTES: usize = 256 << 10;
 const STACK_BYTES: usize = 8 << 20;
 /// How many times its forecast it may take.
 const SLOWEST: u32 = 20;
@@ -65,9 +68,13 @@ pub fn decode(photos: &[Photo]) -> Result<Vec<Bytes>, PhotoError> {
     let most_time = PATIENCE * photos.iter().map(most_cpu).max().unwrap_or_default();
     let most_time = photos[0].deadline.map_or(most_time, |it| most_time.min(it - Instant::now()));
     let is_light = |it: &Photo| it.pixels_memory() <= LIGHT.0 && it.decoding_time() <= LIGHT.1;
-    let may_keep = !photos[0].is_heif() && photos.iter().all(is_light);
+    let is_idle = photos[0].takes_idle_cores;
+    let may_keep = !is_idle && !photos[0].is_heif() && photos.iter().all(is_light);
     let run = |kept: Option<Process>| {
         let mut process = kept.map_or_else(Process::start, Ok)?;
+        if is_idle {
+            enter_idle_class(&process.child);
+        }
         let outcome = process.converse(photos, most_time)?;
         KEPT.set(Some(process).filter(|_| may_keep && outcome.is_ok()));
         Ok(outcome)
@@ -88,6 +95,7 @@ pub fn decode(photos: &[Photo]) -> Result<Vec<Bytes>, PhotoError> {
             Some(IS_DAMAGED) => damaged(why),
             Some(NEEDS_LIBRARY) => PhotoError::NeedsLibheif(why),
             Some(IS_BEYOND_LIBRARY) => PhotoError::BeyondLibheif(why),
+            Some(IS_MISREAD) => PhotoError::Misread,
             _ if ended_by(status, Signal::XCPU) => PhotoError::Bomb,
             _ => PhotoError::DecoderEnded(status),
         },
@@ -110,6 +118,9 @@ impl Process {
             .stdout(Stdio::piped())
             .stderr(Stdio::null())
             .spawn()?;
+        // Each time that a pipe fills, both of its ends must wait for a core again.
+        _ = child.stdin.as_ref().map(|it| fcntl_setpipe_size(it, PIPE_BYTES));
+        _ = child.stdout.as_ref().map(|it| fcntl_setpipe_size(it, PIPE_BYTES));
         Ok(Self { child, started: Instant::now() })
     }
 
@@ -156,6 +167,13 @@ impl Process {
         let status = child.wait()?;
         Ok(Err((!was_killed).then(|| (status, String::from_utf8_lossy(&said).into()))))
     }
+}
+
+/// Linux then wakes other threads on its cores as if those were free, which no niceness does.
+#[expect(unsafe_code, reason = "this call has no safe binding")]
+fn enter_idle_class(child: &Child) {
+    // SAFETY: zeros are valid parameters, and they outlive the call.
+    unsafe { libc::sched_setscheduler(child.id() as _, libc::SCHED_IDLE, &std::mem::zeroed()) };
 }
 
 /// By default a C library's threads get stacks as large as `ulimit -s`, and a few of 64 MiB would spend
@@ -233,6 +251,7 @@ fn fail(error: PhotoError) -> ! {
         PhotoError::Damaged(why) => (IS_DAMAGED, why),
         PhotoError::NeedsLibheif(why) => (NEEDS_LIBRARY, why),
         PhotoError::BeyondLibheif(why) => (IS_BEYOND_LIBRARY, why),
+        PhotoError::Misread => (IS_MISREAD, String::new()),
         PhotoError::NoProcess(_) => (LACKS_MEMORY, String::new()),
         PhotoError::Bomb | PhotoError::TooLarge { .. } => (IS_BOMB, String::new()),
         other => (IS_DAMAGED, other.to_string()),

@@ -5,9 +5,12 @@
 
 mod animation;
 mod apart;
+mod cost;
 mod dataset;
+mod error;
 mod file;
 mod fit;
+mod header;
 mod heif;
 mod jpeg;
 mod jpeg_frame;
@@ -16,20 +19,22 @@ mod libwebp;
 mod margins;
 mod meter;
 mod orientation;
+mod packing;
 mod partitions;
 mod prefix_codes;
 
-use std::io;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use bytes::Bytes;
 use image::{DynamicImage, ImageFormat, ImageReader, Limits, RgbImage, imageops};
 use tailcut_bundle::Bundle;
-use tailcut_bundle::manifest::{HeifColours, InputSpec};
+use tailcut_bundle::manifest::InputSpec;
 
 use self::animation::Frame;
 pub use self::apart::run_decoder;
 pub use self::dataset::Dataset;
+pub use self::error::PhotoError;
+use self::error::{CUT_OFF, damaged};
 use self::file::{Encoding, Header};
 pub(crate) use self::fit::{Fit, image_of};
 pub use self::lane::{decode_job, suits_a_lane};
@@ -47,15 +52,12 @@ const MAX_SIDE: u32 = 65_535;
 /// bundles' answers depend on this and the next three, so they must never change.
 const AMPLE_TIMES: f32 = 2.5;
 const AMPLE_SIDE: u32 = 512;
-/// So is a JPEG of more pixels than this, which might not fit in a frontend's default memory.
+/// A JPEG of more pixels than this is also decoded smaller, as it might not fit in a frontend's default memory.
 const MAX_UNREDUCED: u64 = 16 << 20;
-/// The same for one that has several scans, or other channels than the model, and so takes more.
+/// [`MAX_UNREDUCED`] for a JPEG that takes more memory, having several scans or other channels than the model.
 const MAX_UNREDUCED_COSTLY: u64 = 6 << 20;
 /// For a decoder's tables, and whatever else it needs for even the smallest photo.
 const SPARE_BYTES: usize = 2 << 20;
-/// What it takes to start a process and load libheif.
-const PROCESS_TIME: Duration = Duration::from_millis(11);
-const PROCESS_BYTES: usize = 32 << 20;
 /// From this size on, libwebp saves more time than it takes to start a process for it.
 const LEAST_FOR_LIBWEBP: u64 = 1 << 18;
 /// An app sends fewer pixels than this, and a camera more.
@@ -64,69 +66,6 @@ const MOST_FROM_AN_APP: u64 = 1 << 22;
 pub const MOST_THREADS: usize = 4;
 /// A photo that needs more memory than this, which a frontend has by default, gets a process.
 const MOST_BYTES_HERE: usize = 80 << 20;
-
-#[derive(Debug, thiserror::Error)]
-pub enum PhotoError {
-    #[error(
-        "this version does not know how its model scales pixels; send tensors, or deploy a version \
-         with `--mean` and `--std`"
-    )]
-    TensorsOnly,
-    #[error(
-        "this is not a JPEG, PNG, WebP or GIF file, nor HEIC or AVIF; convert it to one of those"
-    )]
-    UnknownFormat,
-    #[error(
-        "HEIC and AVIF photos need libheif and its codecs on the machine that decodes them ({0}); \
-         install Debian's or Ubuntu's `libheif1`, with `libheif-plugin-libde265` and \
-         `libheif-plugin-aomdec` if it has those, or send a JPEG"
-    )]
-    NeedsLibheif(String),
-    #[error(
-        "this release of libheif cannot read the photo ({0}); upgrade `libheif1`, or send a JPEG"
-    )]
-    BeyondLibheif(String),
-    #[error("no process could be run to decode the photo ({0}); retry later")]
-    NoProcess(io::Error),
-    #[error(
-        "the photo's decoder crashed, was killed or ran out of memory ({0}); retry, or send a JPEG"
-    )]
-    DecoderEnded(std::process::ExitStatus),
-    #[error(
-        "the photo's decoder hung or was starved of CPU, and was ended after {} s; retry, or send a \
-         JPEG",
-        .0.as_secs()
-    )]
-    DecoderHung(Duration),
-    /// What the file is, and what to send instead.
-    #[error("{0}")]
-    Unsupported(&'static str),
-    #[error(
-        "the photo is {width}x{height}, too large to decode (the limit is {} megapixels, {} for \
-         JPEG, HEIC and AVIF, and {MAX_SIDE} a side); shrink it first",
-        MAX_PIXELS / 1_000_000, MAX_CAMERA_PIXELS / 1_000_000
-    )]
-    TooLarge { width: u32, height: u32 },
-    #[error(
-        "the photo takes more memory or time to decode than any of its size should; save it again"
-    )]
-    Bomb,
-    #[error("the photo is damaged or incomplete: {0}")]
-    Damaged(String),
-}
-
-impl PhotoError {
-    /// Whether another machine, or this one later, may well decode the same file.
-    pub fn is_machines_fault(&self) -> bool {
-        matches!(self, Self::NeedsLibheif(_) | Self::NoProcess(_) | Self::DecoderHung(_))
-    }
-}
-
-const CUT_OFF: &str = "the file ends before the image does";
-
-fn damaged(problem: impl ToString) -> PhotoError {
-    PhotoError::Damaged(problem.to_string().trim().to_owned())
-}
 
 /// One row for the bundle's model. A large photo takes tens of milliseconds, so keep this off any
 /// thread that has deadlines.
@@ -146,6 +85,7 @@ pub struct Photo<'a> {
     header: Header,
     threads: usize,
     deadline: Option<Instant>,
+    takes_idle_cores: bool,
 }
 
 impl<'a> Photo<'a> {
@@ -173,7 +113,8 @@ impl<'a> Photo<'a> {
             return Err(PhotoError::TensorsOnly);
         }
         let header @ Header { width, height, .. } = header?;
-        let photo = Self { file, spec, header, threads: 1, deadline: None };
+        let photo =
+            Self { file, spec, header, threads: 1, deadline: None, takes_idle_cores: false };
         let most = match header.encoding {
             Encoding::Png | Encoding::Gif | Encoding::WebP | Encoding::LosslessWebP => MAX_PIXELS,
             _ => MAX_CAMERA_PIXELS,
@@ -182,92 +123,6 @@ impl<'a> Photo<'a> {
             return Err(PhotoError::TooLarge { width, height });
         }
         Ok(photo)
-    }
-
-    /// How long [`Photo::decode`] takes on so many quick `cores` that have nothing else to do.
-    pub fn decoding_time_on(&self, cores: usize) -> Duration {
-        let threads = if self.header.has_tiles { cores.clamp(1, MOST_THREADS) } else { 1 };
-        self.decoding_time() / threads as u32
-    }
-
-    /// The same on one.
-    pub fn decoding_time(&self) -> Duration {
-        // Nanoseconds for each byte, each pixel in the file, and each pixel that comes out.
-        let [byte, coded, decoded] = match self.header.encoding {
-            Encoding::Jpeg => [4.5, 0.35, 0.7],
-            Encoding::ProgressiveJpeg => [12.0, 1.5, 1.3],
-            Encoding::ArithmeticJpeg => [450.0, 3.0, 4.0],
-            Encoding::Png => [3.5, 0.0, 2.0],
-            Encoding::Gif => [8.0, 0.0, 4.0],
-            Encoding::WebP if self.suits_libwebp() => [50.0, 0.0, 3.0],
-            Encoding::WebP => [60.0, 0.0, 8.0],
-            Encoding::LosslessWebP => [10.0, 0.0, 5.0],
-            Encoding::Heic if self.spec.heif_colours == HeifColours::Planes => [130.0, 0.0, 18.0],
-            Encoding::Heic => [220.0, 0.0, 34.0],
-            Encoding::Avif => [150.0, 0.0, 24.0],
-        };
-        let pixel = coded + decoded / f64::from(self.reduction().pow(2));
-        let length = match self.header.encoding {
-            Encoding::Jpeg if self.header.scratch == 0.0 => file::jpeg_length(self.file),
-            Encoding::Heic | Encoding::Avif => heif::coded_length(self.file),
-            _ => None,
-        };
-        let nanos =
-            byte * length.unwrap_or(self.file.len()) as f64 + pixel * self.header.pixels() as f64;
-        Duration::from_nanos(nanos as u64)
-            + if self.is_decoded_apart() && !self.suits_libwebp() {
-                PROCESS_TIME
-            } else {
-                Duration::ZERO
-            }
-    }
-
-    /// About the most memory that [`Photo::decode`] holds at once, in bytes.
-    pub fn decoding_memory(&self) -> usize {
-        let process = if self.is_decoded_apart() { PROCESS_BYTES + 2 * self.file.len() } else { 0 };
-        process + self.pixels_memory()
-    }
-
-    fn pixels_memory(&self) -> usize {
-        let (Header { width, height, depth, scratch, .. }, size) = (self.header, self.spec.size());
-        let [pixels, side, reduction] =
-            [self.header.pixels(), width.max(height).into(), self.reduction().into()]
-                .map(|it| it as usize);
-        // Pixels are copied if they are not the model's kind, and resized one axis at a time.
-        let copy = match usize::from(depth) {
-            same if same == size.channels => 0,
-            ..=3 => size.channels,
-            // Alpha is dropped in place from 8-bit colour, which byte 24 of a PNG shows.
-            4 if self.header.encoding == Encoding::Png && self.file[24] == 8 => 1,
-            _ => 4,
-        };
-        let half_resized = side / reduction * size.width.max(size.height) * size.channels;
-        // A reduced JPEG is first decoded into as many as four planes, and a recipe resizes it in 16 bits.
-        let (planes, half_resized) = match (reduction, self.spec.recipe) {
-            (1, _) => (0, half_resized),
-            (_, None) => (4, half_resized),
-            (_, Some(_)) => (6, 2 * half_resized),
-        };
-        // A sampler keeps up to four pixels for each of the model's, and copies them to turn them.
-        let half_resized = match self.is_sampled() {
-            true => 2 * (pixels / reduction.pow(2)).min(4 * size.plane()) * size.channels,
-            false => half_resized,
-        };
-        if self.header.is_usual && reduction == 1 && !self.is_sampled() {
-            // Each band has a few rows of blocks, and the lines that a filter reaches.
-            let least = size.width.min(size.height);
-            let reached = (8 * side * side / least).min(pixels) * usize::from(depth);
-            let bands =
-                if self.is_original() && least >= fit::LEAST_SHARED { MOST_THREADS } else { 1 };
-            return self.file.len() + bands * (256 * side + reached) + 2 * size.values();
-        }
-        let decoded = pixels / reduction.pow(2) * (usize::from(depth) + copy + planes);
-        // A JPEG's decoder works on whole rows of blocks, and pads the image to fill them.
-        let rows = match self.header.encoding {
-            Encoding::Jpeg | Encoding::ProgressiveJpeg | Encoding::ArithmeticJpeg => 256 * side,
-            _ => 0,
-        };
-        decoded + half_resized + rows + (pixels as f32 * scratch) as usize
     }
 
     /// Whether its decoder is a process of its own, whose memory is not ours.
@@ -294,6 +149,11 @@ impl<'a> Photo<'a> {
     /// Has its decoder's process ended at this time, after which nobody wants its row.
     pub fn until(self, deadline: Instant) -> Self {
         Self { deadline: Some(deadline), ..self }
+    }
+
+    /// Whether its decoder's process is to run only on cores that nothing else wants.
+    pub fn on_idle_cores(self, takes_idle_cores: bool) -> Self {
+        Self { takes_idle_cores, ..self }
     }
 
     /// Lets a large JPEG be decoded in bands, on up to so many `cores`. That takes more CPU in all.

@@ -12,7 +12,6 @@ use tailcut_transport::gate::Gate;
 use tailcut_transport::memory::Memory;
 use tailcut_transport::{Acceptor, Limits, Listener, Port, Protocol, Reserved, runtime};
 
-use crate::clients::Clients;
 use crate::driver::Driver;
 use crate::link::Dialing;
 use crate::names::{Name, Names, resolve};
@@ -129,15 +128,11 @@ async fn serve(args: Args) -> Result<()> {
     let gate = Arc::new(Gate::new(GUESSED_DEADLINE));
     let dialing =
         Dialing { tls, zone: args.zone.clone(), needs_tokens, heard_of_tokens: false.into() };
-    let dialing = Arc::new(dialing);
-    let clients =
-        Arc::new(Clients::start(|| Driver::start(config, dialing.clone(), gate.clone()))?);
-    let (names, follower) =
-        (Names::look_up(args.frontends.clone(), resolve).await, clients.clone());
-    clients.set_frontends(names.found());
+    let client = Driver::start(config, Arc::new(dialing), gate.clone())?;
+    let (names, follower) = (Names::look_up(args.frontends.clone(), resolve).await, client.clone());
+    client.set_frontends(names.found());
     tokio::spawn(tailcut_wire::vital(names.follow(move |found| follower.set_frontends(found))));
-    let client = clients.live.clone();
-    client.connected(Duration::MAX).await;
+    client.connected().await;
     // Only now, since a request's time runs while it waits to be accepted.
     let mut ports = Vec::new();
     for (place, taken, protocol, tls) in places {
@@ -164,7 +159,6 @@ async fn serve(args: Args) -> Result<()> {
         memory,
         gate: gate.clone(),
         client,
-        clients,
         tokens,
         refusals,
         hidden_timeouts: Default::default(),

@@ -4,14 +4,11 @@ use std::collections::HashMap;
 use std::io;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Mutex, Weak};
-use std::time::Duration;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use tailcut_core::Time;
-use tailcut_core::client::{
-    Action, CallId, Client, Config, Event, FromClient, FromFrontend, Payload, Reply, Status,
-};
+use tailcut_core::client::{Action, CallId, Client, Config, Event, FromFrontend, Reply, Status};
 use tailcut_core::frontend::{LinkId, Refusal};
 use tailcut_transport::error::{Error, Reason};
 use tailcut_transport::gate::Gate;
@@ -21,30 +18,23 @@ use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::task::AbortHandle;
 
 use crate::deadlines::KnownDeadlines;
-use crate::link::{self, Dialing};
+use crate::link::{self, Dialing, Outgoing, Relayed, Request};
 use crate::names::Found;
 
 /// How long to wait for frontends that neither answer nor refuse.
 const CONNECT_PATIENCE: Duration = Duration::from_millis(250);
 
 /// Waits while they `owe_word`, and this long at `most`.
-pub async fn wait_for_frontends(most: Duration, owe_word: impl Fn() -> bool) {
+async fn wait_for_frontends(most: Duration, owe_word: impl Fn() -> bool) {
     let until = now() + most.min(CONNECT_PATIENCE);
     while owe_word() && now() < until {
         tokio::time::sleep(Duration::from_millis(1)).await;
     }
 }
 
-/// What the core's client carries for us, and never looks into.
-pub struct Relayed;
-
-impl Payload for Relayed {
-    type Caller = oneshot::Sender<Result<Reply<Self>, Error>>;
-    /// Its caller owns it, so one that has ended is neither kept for a frozen frontend nor sent.
-    type Request = Weak<(RequestHead, Bytes)>;
-    type Receipt = Bytes;
-    /// Boxed, since every call that waits keeps room for two.
-    type Response = Box<link::Response>;
+fn is_no_reply(error: &io::Error) -> bool {
+    use io::ErrorKind::{HostUnreachable, NetworkUnreachable, TimedOut};
+    matches!(error.kind(), HostUnreachable | NetworkUnreachable | TimedOut)
 }
 
 /// All of the proxy shares one thread, so nobody ever waits for its lock.
@@ -63,12 +53,12 @@ struct State {
     frontends: Found,
     links: HashMap<LinkId, Link>,
     /// Why each frontend that is out of reach is so. Only a change is logged.
-    troubles: HashMap<Arc<str>, String>,
+    troubles: HashMap<Arc<str>, io::Error>,
     deadlines: KnownDeadlines,
 }
 
 struct Link {
-    outbox: mpsc::UnboundedSender<FromClient<Relayed>>,
+    outbox: mpsc::UnboundedSender<Outgoing>,
     task: AbortHandle,
 }
 
@@ -119,11 +109,13 @@ impl Driver {
     /// Dropping the future cancels the call.
     pub async fn call(
         self: &Arc<Self>,
-        request: Arc<(RequestHead, Bytes)>,
-        arrived: Time,
+        (head, body): (RequestHead, Bytes),
+        arrived: Instant,
         timeout: Option<Duration>,
     ) -> Result<Reply<Relayed>, Error> {
         let id = CallId(self.last_call.fetch_add(1, Relaxed));
+        let due = arrived + timeout.unwrap_or_else(|| self.gate.deadline());
+        let (request, arrived) = (Arc::new(Request { head, body, due }), now() - arrived.elapsed());
         let (caller, outcome) = oneshot::channel();
         self.tell(Event::Call { id, caller, request: Arc::downgrade(&request), arrived, timeout });
         let waiting = Waiting(self, id);
@@ -151,15 +143,17 @@ impl Driver {
         self.state.lock().unwrap().deadlines.holder_of(model, version)
     }
 
-    /// Whether we have had word of what this frontend has of this model.
-    pub fn can_tell(&self, address: &str, model: &str) -> bool {
-        self.state.lock().unwrap().deadlines.can_tell(address, model)
-    }
-
-    /// The frontends that neither speak nor fail a connection, and so may be paused or cut off.
-    pub fn silent(&self) -> Vec<Arc<str>> {
-        let State { core, troubles, .. } = &*self.state.lock().unwrap();
-        core.out_of_reach().filter(|it| !troubles.contains_key(*it)).cloned().collect()
+    /// A frontend that may have this model: it has never said which it has, and its machine does not
+    /// reply. That may be a hiccup, so this spends a little of the time that is `left` on it.
+    pub async fn unheard(&self, model: &str, left: Duration) -> Option<Arc<str>> {
+        let find = || {
+            let State { core, troubles, deadlines, .. } = &*self.state.lock().unwrap();
+            let mut silent =
+                core.out_of_reach().filter(|it| troubles.get(*it).is_none_or(is_no_reply));
+            silent.find(|it| !deadlines.can_tell(it, model)).cloned()
+        };
+        wait_for_frontends(left / 8, || find().is_some()).await;
+        find()
     }
 
     /// Whether the frontends ask for tokens.
@@ -177,9 +171,9 @@ impl Driver {
         self.tell(Event::Frontends(addresses));
     }
 
-    /// Ends once every frontend has answered or refused, or it has waited this long at `most`.
-    pub async fn connected(&self, most: Duration) {
-        wait_for_frontends(most, || self.status().is_connecting).await;
+    /// Ends once every frontend has answered or refused, or has had long enough.
+    pub async fn connected(&self) {
+        wait_for_frontends(Duration::MAX, || self.status().is_connecting).await;
     }
 
     pub fn status(&self) -> Status {
@@ -202,7 +196,7 @@ impl Driver {
                     state.deadlines.forget(link);
                 }
                 Action::Send { link, message } => {
-                    _ = state.links.get(&link).map(|link| link.outbox.send(message));
+                    _ = state.links.get(&link).map(|link| link.outbox.send(Outgoing(message)));
                 }
                 Action::Respond { caller, outcome } => {
                     _ = caller.send(outcome.map_err(|refusal| state.explain(refusal)));
@@ -222,11 +216,13 @@ impl Driver {
             let ended =
                 link::run(&self.dialing, &address, host.as_deref(), outgoing, hear, receiving)
                     .await;
-            let Err(why) = ended.map_err(|error| error.to_string()) else { return };
+            let Err(error) = ended else { return };
             let mut state = self.state.lock().unwrap();
             state.links.remove(&link);
             state.deadlines.forget(link);
-            if state.troubles.insert(address.clone(), why.clone()).as_ref() != Some(&why) {
+            let why = error.to_string();
+            if state.troubles.insert(address.clone(), error).is_none_or(|it| it.to_string() != why)
+            {
                 tracing::warn!("frontend {address} is out of reach: {why}");
             }
             drop(state);

@@ -7,7 +7,6 @@
 //!
 //! All of it shares one thread.
 
-mod clients;
 mod command;
 mod deadlines;
 mod driver;

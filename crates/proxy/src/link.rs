@@ -1,29 +1,39 @@
 //! One connection to a frontend: the core's messages as frames, both ways.
 
 use std::io;
-use std::sync::Arc;
+use std::os::fd::AsFd;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use hyper::{HeaderMap, StatusCode};
 use tailcut_core::Point;
-use tailcut_core::client::{CallId, FromClient, FromFrontend};
+use tailcut_core::client::{CallId, FromClient, FromFrontend, Payload, Reply};
 use tailcut_core::frontend::Refusal;
 use tailcut_secure::CallerTls;
 use tailcut_transport::Io;
+use tailcut_transport::error::Error;
 use tailcut_transport::relay::{
-    self, CHECKSUMS, FromProxy, NEEDS_TOKENS, PROTOCOL, Reader, ResponseHead, ToProxy, malformed,
+    self, CHECKSUMS, FromProxy, Message, NEEDS_TOKENS, PIECES, PROTOCOL, Part, Reader, RequestHead,
+    ResponseHead, ToProxy, malformed,
 };
 use tailcut_transport::runtime::{Owned, handshakes};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::mpsc::UnboundedReceiver;
-
-use crate::driver::Relayed;
+use tokio::sync::oneshot;
 
 const MOST_GREETING_BYTES: usize = 16 << 10;
+/// An ordinary photo takes one write, so that no pause of ours can hold up its end.
+const UNSENT_BYTES: u32 = 128 << 10;
+
+pub struct Request {
+    pub head: RequestHead,
+    pub body: Bytes,
+    pub due: Instant,
+}
 
 pub struct Response {
     pub status: StatusCode,
@@ -44,12 +54,11 @@ pub struct Dialing {
 
 impl Dialing {
     /// With the `host` that its certificate must name, it speaks TLS.
-    async fn connect(
+    async fn open(
         self: &Arc<Self>,
-        address: &str,
+        socket: TcpStream,
         host: Option<&str>,
     ) -> io::Result<Box<dyn Io>> {
-        let socket = TcpStream::connect(address).await?;
         socket.set_nodelay(true)?;
         let Some(host) = self.tls.as_ref().and(host) else { return Ok(Box::new(socket)) };
         let (this, host) = (self.clone(), host.to_owned());
@@ -65,34 +74,45 @@ pub async fn run(
     dialing: &Arc<Dialing>,
     address: &str,
     host: Option<&str>,
-    outgoing: UnboundedReceiver<FromClient<Relayed>>,
+    outgoing: UnboundedReceiver<Outgoing>,
     hear: impl Fn(ToProxy, Bytes) -> io::Result<()>,
     receiving: impl Fn(CallId, Duration),
 ) -> io::Result<()> {
-    let mut socket = dialing.connect(address, host).await?;
+    let socket = TcpStream::connect(address).await?;
+    let tuning = relay::keep_tuned(socket.as_fd().try_clone_to_owned()?, UNSENT_BYTES);
+    let mut socket = dialing.open(socket, host).await?;
     if dialing.needs_tokens {
-        check_for_tokens(dialing.connect(address, host).await?, address).await?;
+        let other = TcpStream::connect(address).await?;
+        check_for_tokens(dialing.open(other, host).await?, address).await?;
     }
     let agreement = upgrade(&mut socket, address).await?;
     dialing.heard_of_tokens.fetch_or(agreement.contains(NEEDS_TOKENS), Relaxed);
-    let (reader, writer) = tokio::io::split(socket);
+    let ((reader, writer), has_markers) = (tokio::io::split(socket), agreement.contains(PIECES));
     let reading = async {
-        let mut reader = Reader::new(reader);
+        let (mut reader, mut unfinished) = (Reader::new(reader, has_markers), Vec::new());
         loop {
-            let (head, began) = (reader.head().await?, Instant::now());
-            let body = reader.body(|read, left| {
-                if let ToProxy::Response { id, .. } = head {
-                    receiving(CallId(id), began.elapsed().mul_f64(left as f64 / read as f64));
+            match reader.next().await? {
+                Part::Head(head, 0) => hear(head, Bytes::new())?,
+                Part::Head(head, _) => unfinished.push((head, Vec::new(), Instant::now())),
+                Part::Piece(piece, left) => {
+                    let (head, body, began) = unfinished.last_mut().expect("it has begun");
+                    body.extend_from_slice(&piece);
+                    if let (ToProxy::Response { id, .. }, 1..) = (head, left) {
+                        let share = left as f64 / body.len() as f64;
+                        receiving(CallId(*id), began.elapsed().mul_f64(share));
+                    } else if let Some((head, body, _)) = unfinished.pop_if(|_| left == 0) {
+                        hear(head, body.into())?;
+                    }
                 }
-            });
-            let body = body.await?;
-            hear(head, body)?;
+                Part::Abandoned => _ = unfinished.pop(),
+            }
         }
     };
     tokio::select! {
         biased;
+        never = tuning => match never {},
         read = reading => read,
-        written = relay::write_all(writer, outgoing, encode) => written,
+        written = relay::write_all(writer, has_markers, outgoing) => written,
     }
 }
 
@@ -114,7 +134,7 @@ async fn check_for_tokens(mut socket: impl Io, host: &str) -> io::Result<()> {
 async fn upgrade(socket: &mut impl Io, host: &str) -> io::Result<String> {
     let request = format!(
         "GET /v2/health/live HTTP/1.1\r\nhost: {host}\r\nconnection: upgrade\r\n\
-         upgrade: {PROTOCOL}\r\n{CHECKSUMS}: yes\r\n\r\n"
+         upgrade: {PROTOCOL}\r\n{CHECKSUMS}: yes\r\n{PIECES}: yes\r\n\r\n"
     );
     socket.write_all(request.as_bytes()).await?;
     socket.flush().await?;
@@ -142,18 +162,46 @@ fn no_frontend() -> io::Error {
     )
 }
 
-fn encode(message: FromClient<Relayed>) -> Option<(FromProxy, Bytes)> {
-    Some(match message {
-        FromClient::Call { id: CallId(id), request, receipt, arrived, sent_at } => {
-            let (request, body) = (*request.upgrade()?).clone();
-            let (arrived, sent_at) = (arrived.as_nanos(), sent_at.as_nanos());
-            (FromProxy::Call { id, arrived, sent_at, receipt, request }, body)
-        }
-        FromClient::Cancel(CallId(id)) => (FromProxy::Cancel { id }, Bytes::new()),
-        FromClient::Ping { sent_at } => {
-            (FromProxy::Ping { sent_at: sent_at.as_nanos() }, Bytes::new())
-        }
-    })
+/// What the core's client carries for us, and never looks into.
+pub struct Relayed;
+
+impl Payload for Relayed {
+    type Caller = oneshot::Sender<Result<Reply<Self>, Error>>;
+    /// Its caller owns it, so one that has ended is neither kept for a frozen frontend nor sent.
+    type Request = Weak<Request>;
+    type Receipt = Bytes;
+    /// Boxed, since every call that waits keeps room for two.
+    type Response = Box<Response>;
+}
+
+pub struct Outgoing(pub FromClient<Relayed>);
+
+impl Message for Outgoing {
+    type Head = FromProxy;
+
+    fn due(&self) -> Option<(Instant, usize)> {
+        let FromClient::Call { request, .. } = &self.0 else { return None };
+        request.upgrade().map(|it| (it.due, it.body.len()))
+    }
+
+    /// A frontend follows our clock by `sent_at`, so that must rise though messages overtake each other.
+    fn frame(&self) -> Option<(FromProxy, Bytes)> {
+        let sent_at = tailcut_wire::now().as_nanos();
+        Some(match &self.0 {
+            FromClient::Call { id, request, receipt, arrived, .. } => {
+                let Request { head, body, .. } = &*request.upgrade()?;
+                let (arrived, receipt, request) =
+                    (arrived.as_nanos(), receipt.clone(), head.clone());
+                (FromProxy::Call { id: id.0, arrived, sent_at, receipt, request }, body.clone())
+            }
+            FromClient::Cancel(id) => (FromProxy::Cancel { id: id.0 }, Bytes::new()),
+            FromClient::Ping { .. } => (FromProxy::Ping { sent_at }, Bytes::new()),
+        })
+    }
+
+    fn is_wanted(&self) -> bool {
+        self.due().is_some()
+    }
 }
 
 /// `is_remote` is for an `Alive`.

@@ -1,24 +1,20 @@
 //! What a proxy must know of a request that it passes on unread: its model, version and `timeout`.
 //! A mistake in either is for the frontend to explain.
 
-use std::future::pending;
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use hyper::body::Body;
-use hyper::header::{CONTENT_ENCODING, EXPECT};
+use hyper::header::CONTENT_ENCODING;
 use hyper::http::request::Parts;
 use tailcut_transport::body::Encoding;
 use tailcut_transport::grpc::{self, Peeked};
 use tailcut_transport::memory::SMALL_BYTES;
 use tailcut_transport::models::{longest_timeout, models_in};
-use tailcut_transport::{Due, Origin, Protocol, TIMER_SLACK, http, json};
+use tailcut_transport::{Due, Protocol, http, json};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::oneshot;
-use tokio::time::sleep_until;
 
-use crate::look_ahead::LookAhead;
 use crate::requests::Proxy;
 
 /// Each thread keeps memory of its own, and takes CPU from the one that serves queries.
@@ -67,37 +63,6 @@ impl Lane {
     }
 }
 
-/// Ends when an unread request must be refused, if its head or the start of its body says when that is.
-pub async fn run_out(
-    protocol: Protocol,
-    head: &Parts,
-    body: &mut LookAhead<impl Body<Data = Bytes> + Unpin>,
-    origin: &Origin,
-) {
-    // To look would tell its client to send it all.
-    let start = if head.headers.contains_key(EXPECT) { None } else { body.start().await };
-    let Some(timeout) = timeout_at_start(protocol, head, &start.unwrap_or_default()) else {
-        return pending().await;
-    };
-    let deadline = origin.arrived + timeout;
-    sleep_until((deadline - TIMER_SLACK.min(timeout / 2)).into()).await;
-    origin.due.set(deadline);
-}
-
-fn timeout_at_start(protocol: Protocol, head: &Parts, start: &Bytes) -> Option<Duration> {
-    match protocol {
-        Protocol::Http => {
-            let encoding = Encoding::from_header(head.headers.get(CONTENT_ENCODING)).ok()?;
-            http::peek_timeout(head, &encoding.start_of(start))
-        }
-        Protocol::Grpc => {
-            let encoding = Encoding::from_header(head.headers.get("grpc-encoding")).ok()?;
-            let own = grpc::peek_start(start, encoding).timeout;
-            own.into_iter().chain(grpc::call_timeout(&head.headers).ok()?).min()
-        }
-    }
-}
-
 impl Proxy {
     /// A request that names no timeout is given its model's.
     pub async fn peek(
@@ -117,7 +82,7 @@ impl Proxy {
         let method = head.uri.path().trim_end_matches('/').rsplit('/').next();
         let usual = || match method? {
             "infer" | "classify" | "embed" | "ModelInfer" | grpc::stream::METHOD => {
-                longest_timeout(&peeked.model, |model| self.clients.informed().deadline_of(model))
+                longest_timeout(&peeked.model, |model| self.client.deadline_of(model))
             }
             _ => Some(self.client.time_to_inform()),
         };
@@ -127,8 +92,8 @@ impl Proxy {
             // If a frontend says that one of a list is unknown, this is the likeliest.
             let listed = models_in(&peeked.model).map(|it| (it.model, it.version.unwrap_or("")));
             let (model, version) = listed.min_by_key(|(model, version)| {
-                let is_held = self.clients.holder_of(model, version).is_some();
-                (is_held, self.clients.informed().deadline_of(model).is_some())
+                let is_held = self.client.holder_of(model, version).is_some();
+                (is_held, self.client.deadline_of(model).is_some())
             })?;
             (peeked.model, peeked.version) = (model.into(), version.into());
         }

@@ -29,11 +29,9 @@ use tailcut_transport::{
     Due, HiddenTimeouts, Limits, Origin, Protocol, Service, TIMER_SLACK, grpc, http,
 };
 
-use crate::clients::{Clients, Kind};
 use crate::driver::Driver;
 use crate::link::Response;
-use crate::look_ahead::LookAhead;
-use crate::peek;
+use crate::look_ahead::{LookAhead, run_out};
 use crate::tokens::Tokens;
 
 /// The address of the frontend that responded.
@@ -59,9 +57,7 @@ pub struct Proxy {
     pub is_exposed: bool,
     pub memory: Arc<Memory>,
     pub gate: Arc<Gate>,
-    /// The one of the `clients` that is always connected.
     pub client: Arc<Driver>,
-    pub clients: Arc<Clients>,
     pub hidden_timeouts: HiddenTimeouts,
     pub tokens: Arc<Tokens>,
     pub refusals: Arc<Refusals>,
@@ -134,7 +130,7 @@ impl Service for Proxy {
     }
 
     fn usual_timeout(&self, model: &str) -> Option<Duration> {
-        self.clients.informed().deadline_of(model)
+        self.client.deadline_of(model)
     }
 
     fn turned_away(&self, error: &Error) {
@@ -162,7 +158,7 @@ impl Proxy {
         let (body, mut is_late) = (pin!(body), false);
         let mut body = LookAhead::new(body);
         let time_is_up = async {
-            Box::pin(peek::run_out(protocol, head, &mut body, origin)).await;
+            Box::pin(run_out(protocol, head, &mut body, origin)).await;
             is_late = true;
         };
         let refused = self.tokens.check(&head.headers, pin!(time_is_up)).await?;
@@ -257,14 +253,9 @@ impl Proxy {
         if origin.turn.is_shed(timeout.unwrap_or_else(|| self.gate.deadline())) {
             return Err(Error::shed(Self::NAME).because(Cause::Client));
         }
-        let usual =
-            self.clients.informed().deadline_of(&model).unwrap_or_else(|| self.gate.deadline());
-        let kind = Kind::of(&model, body.len());
-        let client = self.clients.choose(kind, body.len(), timeout.unwrap_or(usual), usual).await;
-        let request = Arc::new((RequestHead::new(protocol, head), body));
-        let arrived = tailcut_wire::now() - origin.arrived.elapsed();
+        let request = (RequestHead::new(protocol, head), body);
         timeout.inspect(|&timeout| origin.due.set(origin.arrived + timeout));
-        let reply = client.call(request, arrived, timeout).await;
+        let reply = self.client.call(request, origin.arrived, timeout).await;
         self.check_token_again(head, origin);
         let Reply { frontend, mut response } = reply.map_err(|error| origin.due.explain(error))?;
         // The frontend was told only the earliest time at which the request can have come.
@@ -280,13 +271,13 @@ impl Proxy {
             unknown.iter().find(|(why, _)| reason.is_some_and(|it| it == why.word()))
             && !model.is_empty()
         {
-            let left =
-                timeout.unwrap_or(usual).saturating_sub(origin.arrived.elapsed() + TIMER_SLACK);
+            let left = timeout
+                .unwrap_or(self.gate.deadline())
+                .saturating_sub(origin.arrived.elapsed() + TIMER_SLACK);
             Box::pin(self.confirm_unknown(&model, version, left)).await?;
         }
         response.body = self.memory.hold_response(response.body)?;
         if reason.is_none() {
-            self.clients.note_answer(kind, response.body.len());
             let refusals = self.refusals.clone();
             origin.due.on_leaving(move |late| _ = late.inspect(|it| refusals.count(it)));
         }
@@ -302,9 +293,9 @@ impl Proxy {
         version: &str,
         left: Duration,
     ) -> Result<(), Error> {
-        let unheard = self.clients.unheard(model, left).await;
+        let unheard = self.client.unheard(model, left).await;
         let name = if version.is_empty() { model.into() } else { format!("{model}/{version}") };
-        Err(Error::unavailable(match (self.clients.holder_of(model, version), unheard) {
+        Err(Error::unavailable(match (self.client.holder_of(model, version), unheard) {
             (Some(it), _) => format!("frontend {it} has `{name}`, but has not answered; retry"),
             (None, Some(it)) => format!(
                 "the frontends that answered have no `{name:.128}`, but {it} is silent and may have \
@@ -321,10 +312,7 @@ impl Proxy {
 
     pub fn metrics(&self) -> String {
         let status = self.client.status();
-        let count = |of: fn(Stats) -> u64| self.clients.count(of);
-        let (calls, cross_zone) = (count(|it| it.calls), count(|it| it.cross_zone));
-        let (pings, silences) = (count(|it| it.pings), count(|it| it.silences));
-        let (collected, resent) = (count(|it| it.collected), count(|it| it.resent));
+        let Stats { calls, pings, cross_zone, silences, collected, resent } = status.stats;
         let refusals = self.refusals.0.lock().unwrap().clone();
         metrics::render(move |text| {
             text.gauge("tailcut_proxy_frontends_ready", "Frontends that would be given a request.")

@@ -111,10 +111,8 @@ impl Tokens {
         head.uri = Uri::from_static("/v2");
         head.headers.extend(token.clone().map(|it| (AUTHORIZATION, it)));
         let request = (RequestHead::new(Protocol::Http, &head), Bytes::new());
-        let reply = self
-            .client
-            .call(request.into(), tailcut_wire::now(), Some(self.client.time_to_inform()))
-            .await;
+        let reply =
+            self.client.call(request, Instant::now(), Some(self.client.time_to_inform())).await;
         match reply.map(|it| it.response.status) {
             Ok(StatusCode::UNAUTHORIZED) => {
                 self.forget(token.as_ref());

@@ -11,5 +11,6 @@ pub mod timing;
 pub use library::Library;
 pub use runtime::{
     Alignment, CodeReader, CodeSeal, Device, Interrupter, Provider, Runtime, allowance,
-    check_arithmetic, imitate, libraries, processor,
+    allows_kernels, check_arithmetic, imitate, libraries, processor,
 };
+pub use tailcut_kernels::crew;

@@ -2,12 +2,12 @@
 
 mod arithmetic;
 mod batch_norm;
+mod bf16;
 mod device;
 mod generators;
 mod inputs;
 mod kernels;
 mod outputs;
-mod plan;
 mod platform;
 mod rewriting;
 mod saturation;
@@ -26,14 +26,16 @@ use ort::session::{RunOptions, Session};
 use tailcut_bundle::others::Tensor;
 use tailcut_bundle::{Bundle, BundleError, Endless, MODEL_FILE, Output, PARITY_FILE, floats};
 use tailcut_core::Role;
+use tailcut_kernels::crew::{Crew, Threads};
 
 pub use self::arithmetic::check_arithmetic;
 pub use self::device::{Device, Provider};
 pub use self::inputs::Alignment;
 pub(crate) use self::inputs::value;
 use self::kernels::Kernels;
+pub use self::kernels::allows_kernels;
+pub(crate) use self::kernels::plan;
 pub(crate) use self::outputs::element;
-pub(crate) use self::plan::plan;
 pub use self::platform::{imitate, libraries, processor};
 use self::seal::Seal;
 pub use self::seal::{CodeReader, CodeSeal, allowance};
@@ -52,15 +54,17 @@ pub struct Runtime {
     bundle: Arc<Bundle>,
     /// The model, and then the parity model if there is one.
     sessions: Vec<(Session, Seal)>,
-    /// For each of those. If they run its first layers, its session has only what follows.
+    /// One for each session. If the kernels run a model's first layers, its session has only what follows.
     kernels: Vec<Option<Kernels>>,
+    /// How many threads share each run on the kernels, unless the run brings its own.
+    threads: usize,
     may_change_itself: bool,
     interrupter: Interrupter,
     pub alignment: Alignment,
 }
 
-/// A model's convolutions, and the session for the rest of it.
-type Split = (Kernels, (Session, Seal));
+/// A model's first layers, and the session for the rest of it. Kernels in bf16 run within that session.
+type Split = (Option<Kernels>, (Session, Seal));
 /// Gives a model's file, so that whoever opens it can let go of that early.
 type Read<'a> = &'a dyn Fn() -> Result<Vec<u8>>;
 
@@ -96,7 +100,7 @@ impl Runtime {
         Self::open_sealed(bundle, device, Vec::new())
     }
 
-    /// The same, with each of its models on our own kernels if they give the same bits sooner.
+    /// Like [`Self::open`], with each of its models on our own kernels if they give the same bits sooner.
     pub fn open_for_serving(bundle: &Bundle, device: Device) -> Result<Self> {
         Self::open_sealed(bundle, device, splits(bundle, device).map(Result::ok).collect())
     }
@@ -134,11 +138,12 @@ impl Runtime {
         for file in bundle.roles().zip(FILES) {
             let (ours, head) = splits.next().flatten().unzip();
             sessions.push(head.map_or_else(|| open_file(file), Ok)?);
-            kernels.push(ours);
+            kernels.push(ours.flatten());
         }
         Ok(Self {
             sessions,
             kernels,
+            threads: device.inference_threads.get(),
             bundle: bundle.clone().into(),
             may_change_itself: bundle.roles().any(may_change),
             interrupter: Interrupter(Arc::new((RunOptions::new()?, false.into()))),
@@ -193,6 +198,12 @@ impl Runtime {
         !self.kernels[usize::from(role.is_parity())].as_ref().is_some_and(|it| it.give_all)
     }
 
+    /// Whether a [`Crew`] can share its runs. ONNX Runtime fixes its threads as it loads.
+    pub fn can_share(&self, role: Role) -> bool {
+        self.threads == 1
+            && matches!(self.kernels.get(usize::from(role.is_parity())), Some(Some(_)))
+    }
+
     pub fn sealed_bytes(&self, role: Role) -> usize {
         self.sessions[usize::from(role.is_parity())].1.bytes()
     }
@@ -233,7 +244,13 @@ impl Runtime {
 
     /// Runs one query, or one parity query. Rows never share a run, so none can affect another.
     pub fn run(&mut self, role: Role, input: &[u8]) -> Result<Output> {
-        let kernels = self.kernels[usize::from(role.is_parity())].as_mut();
+        self.run_with(&Threads(1), role, input)
+    }
+
+    /// Runs a query on the `crew`'s threads if it [can share](Self::can_share) the run. They change no bit.
+    pub fn run_with(&mut self, crew: &dyn Crew, role: Role, input: &[u8]) -> Result<Output> {
+        let crew = if self.threads > 1 { &Threads(self.threads) } else { crew };
+        let kernels = self.kernels[usize::from(role.is_parity())].as_mut().map(|it| (it, crew));
         let session = &mut self.sessions[usize::from(role.is_parity())].0;
         run_session(
             &self.bundle,
@@ -251,7 +268,11 @@ fn splits(bundle: &Bundle, device: Device) -> impl Iterator<Item = Result<Split>
     bundle.roles().zip(["it", "its parity model"]).map(move |(role, model)| {
         anyhow::ensure!(device.execution_provider == Provider::Cpu, "they run only on the CPU");
         let digest = bundle.digest();
-        Kernels::open(bundle, role, device.inference_threads.get())
+        let split = match bundle.graph(role).has_bf16 {
+            true => bf16::open(bundle, role, device).map(|it| (None, it)),
+            false => Kernels::open(bundle, role, device.inference_threads.get()),
+        };
+        split
             .inspect(|_| tracing::info!(bundle = %digest, "{model} runs on tailcut's kernels"))
             .inspect_err(|why| tracing::debug!(bundle = %digest, "{model} is not on tailcut's kernels: {why:#}"))
     })
@@ -261,7 +282,7 @@ fn run_session(
     bundle: &Bundle,
     (role, input): (Role, &[u8]),
     alignment: Alignment,
-    kernels: Option<&mut Kernels>,
+    kernels: Option<(&mut Kernels, &dyn Crew)>,
     session: &mut Session,
     (options, stop): &(RunOptions, AtomicBool),
 ) -> Result<Output> {
@@ -275,8 +296,9 @@ fn run_session(
     };
     let image = tensors.first().filter(|it| kernels.is_none() || is_read(it.name));
     let run = || {
-        let give_all = kernels.as_ref().is_some_and(|it| it.give_all);
-        let features = kernels.map(|it| it.run(bundle, (role, input), stop)).transpose()?;
+        let give_all = kernels.as_ref().is_some_and(|it| it.0.give_all);
+        let features = kernels.map(|(it, crew)| it.run_with(bundle, (role, input), (crew, stop)));
+        let features = features.transpose()?;
         if let Some(scores) = features.as_ref().filter(|_| give_all) {
             return bundle.output(role, floats(&scores.data).collect(), &[] as &[Tensor<&[u8]>]);
         }

@@ -8,6 +8,7 @@ use tailcut_bundle::Bundle;
 use tailcut_bundle::answers::stripes;
 use tailcut_core::{Code, Role, SizeId};
 
+use crate::crew::Threads;
 use crate::{Device, Runtime};
 
 const ROUNDS: std::ops::Range<usize> = 5..500;
@@ -34,6 +35,20 @@ pub fn load(bundle: &Bundle) -> Result<Runtime> {
 pub fn of_model(bundle: &Bundle, runtime: &mut Runtime) -> Result<Duration> {
     let times = (0..ROUNDS.start).map(|_| cpu_time(bundle, runtime, Role::Model));
     Ok(Duration::from_secs_f64(lower_quartile(times.collect::<Result<_>>()?)))
+}
+
+/// Of one query that has so many lanes, by the clock. That is quicker only if it
+/// [can be shared](Runtime::can_share), and as many cores are idle.
+pub fn at_width(bundle: &Bundle, runtime: &mut Runtime, lanes: u8) -> Result<Duration> {
+    let input = stripes(bundle, Role::Model, 3);
+    let time = |_| {
+        let start = Instant::now();
+        runtime.run_with(&Threads(lanes.into()), Role::Model, &input)?;
+        Ok(start.elapsed().as_secs_f64())
+    };
+    Ok(Duration::from_secs_f64(lower_quartile(
+        (0..2 * ROUNDS.start).map(time).collect::<Result<_>>()?,
+    )))
 }
 
 /// Takes turns for about so long, so that a busy machine slows all alike. Each size is compared with

@@ -1,8 +1,8 @@
 //! One arithmetic for each version: which processor this server must compute as.
 //!
-//! Probes cannot show that two processors agree on every input. So each version has a precedent, and
-//! a server offers it only if it does the same sums in the same order, if need be by computing as an
-//! older processor (journal 3700). It must give the known answers too. Every load is then held to the
+//! Probes cannot show that two programs agree on every input. So each version has a precedent, and a
+//! server offers it only if it runs the same code, if need be by computing as an older processor
+//! (journals 3700 and 4150). It must give the known answers too. Every load is then held to the
 //! recording that passed (journal 3040).
 
 use std::collections::HashMap;
@@ -13,7 +13,7 @@ use tailcut_bundle::answers::{Bound, KnownAnswers, Precedent, Summary};
 use tailcut_bundle::{Bundle, Processor};
 use tailcut_core::{Code, Digest, Role};
 use tailcut_fleet::Findings;
-use tailcut_runtime::{Device, processor};
+use tailcut_runtime::{Device, allows_kernels, processor};
 use tokio::sync::watch;
 
 use crate::priority::Priority;
@@ -23,7 +23,7 @@ use crate::settings::Settings;
 
 pub struct Arithmetic {
     settings: Arc<Settings>,
-    /// That of the copy which is held to known answers. With a backend or an accelerator, it is the CPU's.
+    /// The device of the copy which is held to known answers. With a backend or an accelerator, it is the CPU's.
     device: Device,
     platform: String,
     findings: watch::Sender<Findings>,
@@ -56,6 +56,7 @@ impl Arithmetic {
         let mut recordings = Vec::<(Processor, KnownAnswers)>::new();
         let known =
             bundle.answers().filter(|it| it.are_binding && it.are_from(&bundle, &self.platform));
+        let known = known.filter(|it| it.plan.is_none() || allows_kernels());
         recordings.extend(known.map(|it| (processor(), it.clone())));
         let record = &mut |processor: &Processor| {
             if let Some((_, own)) = recordings.iter().find(|it| it.0 == *processor) {
@@ -65,7 +66,7 @@ impl Arithmetic {
             recordings.push((processor.clone(), own.clone()));
             Ok(own)
         };
-        let native = Precedent::unrecorded(processor());
+        let native = Precedent::of_platform(&bundle, &self.platform);
         let (bundle, precedent) = match self.settle(&bundle, record) {
             Ok((own, precedent)) => (bundle.with_own_answers(own), precedent),
             Err(error) if error.is::<Refusal>() => {
@@ -92,7 +93,11 @@ impl Arithmetic {
         let precedent = match precedent_of(bundle).filter(|_| !is_excused) {
             Some(precedent) if !precedent.is_proposal => precedent,
             proposal => {
+                // `--compute-as` may have asked for an older one than any server has.
+                let asked =
+                    bundle.answers().filter(|it| it.have_their_processor && proposal.is_some());
                 let wanted = proposal.as_ref().map_or(&ours, |it| &it.processor);
+                let wanted = &wanted.shared_with(&asked.map(KnownAnswers::processor));
                 // If that one cannot give the known answers, they decide.
                 let recorder = ours.shared_with(&bundle.answers().map(KnownAnswers::processor));
                 let own = self.first_sound(bundle, &[wanted, &recorder, &ours], None, record)?;
@@ -124,24 +129,37 @@ impl Arithmetic {
                 }
                 own => own?,
             };
-            let other = precedent.filter(|it| !it.allows(&Precedent::of(bundle, &own)));
-            refusal = Some(match (self.check(bundle, &own), other) {
-                (Ok(()), None) => return Ok(own),
-                (Ok(()), Some(other)) => {
-                    let miss = anyhow!(
-                        "its other servers compute it as on {}, and this one cannot",
-                        other.processor
-                    );
-                    self.unlike(bundle, &miss)
-                }
-                (Err(miss), _) if is_fault(bundle, &own) => {
-                    anyhow!(Refusal(format!("{miss}\nhint: {ONE_IS_FAULTY}")))
-                }
-                (Err(miss), _) => {
-                    let recorder = bundle.answers().unwrap_or(&own).processor();
-                    self.unlike(bundle, &anyhow!("{miss}; they are those of {recorder}"))
-                }
-            });
+            let ours = Precedent::of(bundle, &own);
+            refusal = Some(
+                match (self.check(bundle, &own), precedent.filter(|it| !it.allows(&ours))) {
+                    (Ok(()), None) => return Ok(own),
+                    (_, Some(other)) if other.libraries != ours.libraries => {
+                        anyhow!(Refusal(format!(
+                            "its other servers compute it with `{}`, and this one has `{}`\n\
+                     hint: libraries round differently, so install theirs here. To change all of them, \
+                     see \"Changing ONNX Runtime\" in docs/trust.md, or run {} on a machine like this one, \
+                     which keeps the others out",
+                            other.libraries,
+                            ours.libraries,
+                            command(bundle)
+                        )))
+                    }
+                    (Ok(()), Some(Precedent { processor: other, .. })) => {
+                        let lacks = ours.processor.lacks(other).join(", ");
+                        let miss = anyhow!(
+                            "its other servers compute it as on {other}, and this one cannot, as it lacks {lacks}"
+                        );
+                        self.unlike(bundle, &miss)
+                    }
+                    (Err(miss), _) if is_fault(bundle, &own) => {
+                        anyhow!(Refusal(format!("{miss}\nhint: {ONE_IS_FAULTY}")))
+                    }
+                    (Err(miss), _) => {
+                        let recorder = bundle.answers().unwrap_or(&own).processor();
+                        self.unlike(bundle, &anyhow!("{miss}; they are those of {recorder}"))
+                    }
+                },
+            );
         }
         Err(refusal.expect("all have failed"))
     }
@@ -225,11 +243,14 @@ pub fn outputs_to_confirm(loaded: &Bundle) -> Option<Summary> {
 
 fn computed_as(loaded: &Bundle) -> Precedent {
     let own = loaded.own_answers();
-    own.map_or_else(|| Precedent::unrecorded(processor()), |it| Precedent::of(loaded, it))
+    let native =
+        || Precedent::of_platform(loaded, &Device::ONE_CORE.platform().unwrap_or_default());
+    own.map_or_else(native, |it| Precedent::of(loaded, it))
 }
 
 fn precedent_of(bundle: &Bundle) -> Option<Precedent> {
-    let known = bundle.answers().filter(|it| it.are_for_servers && !bundle.is_random(Role::Model));
+    let known =
+        bundle.answers().filter(|it| it.are_for_servers() && !bundle.is_random(Role::Model));
     bundle.precedent().cloned().or(known.map(|it| Precedent::of(bundle, it)))
 }
 

@@ -58,7 +58,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     run_with(args, |settings| handle::start(settings, Open::new(settings.batches)))
 }
 
-/// The same, for a caller that calls [`start`](handle::start) with a gate of its own.
+/// Like [`run`], for a caller that calls [`start`](handle::start) with a gate of its own.
 pub fn run_with<Stopped: Future<Output = anyhow::Result<()>>>(
     args: Args,
     start: impl FnOnce(&Settings) -> anyhow::Result<(Handle, Stopped)>,

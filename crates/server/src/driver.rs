@@ -54,6 +54,8 @@ pub struct Driver {
     /// By link, as in [`Notice::ClosesWith`].
     processes: BTreeMap<u64, Option<String>>,
     jobs: Jobs,
+    /// Those that no lane needs.
+    spare_cores: usize,
     gate: Box<dyn Gate>,
     started: Instant,
     counts: ServerSnapshot,
@@ -78,10 +80,18 @@ impl Driver {
         gate: Box<dyn Gate>,
     ) -> Self {
         let (lanes, room) = (settings.lanes(), settings.max_queued_bytes);
+        let is_on_cores = settings.is_on_cores() && gate.allows_stops();
+        // An idle lane is an idle core only if each has one, within any CPU quota.
+        let can_share: fn(&Work, _) -> _ =
+            match is_on_cores && settings.workers() == usize::from(lanes) {
+                true => |work, role| work.model.as_ref().is_some_and(|it| it.can_share(role)),
+                false => |_, _| false,
+            };
         Self {
             core: (if settings.batches { Server::with_batches(lanes) } else { Server::new(lanes) })
                 .of_class(class)
-                .on_cores(settings.is_on_cores() && gate.allows_stops())
+                .on_cores(is_on_cores)
+                .sharing(can_share)
                 .behind_backend(settings.backend.backend.is_some())
                 .measuring_outputs(Output::bytes)
                 .tolerating(settings.tolerance().between_servers())
@@ -96,6 +106,7 @@ impl Driver {
             addresses: BTreeMap::new(),
             processes: BTreeMap::new(),
             jobs,
+            spare_cores: settings.cores().saturating_sub(lanes.into()),
             gate,
             started: Instant::now(),
             counts: ServerSnapshot { lanes, ..ServerSnapshot::default() },
@@ -144,6 +155,9 @@ impl Driver {
             .overruns
             .drain(..)
             .for_each(|lane| self.core.handle(Event::Overran { lane }, now()));
+        for (lane, saved) in self.jobs.helped.drain(..) {
+            self.core.handle(Event::Helped { lane, saved }, now());
+        }
         for (stop, lane) in self.jobs.stopping.drain(..) {
             self.core.handle(Event::Stopping { lane, stop }, now());
         }
@@ -392,6 +406,9 @@ impl Driver {
     }
 
     fn act(&mut self) -> io::Result<()> {
+        let embedded = self.models.iter().filter_map(|it| it.embedded.as_ref());
+        let in_probes: usize = embedded.map(|it| it.in_probes()).sum();
+        self.core.handle(Event::Checking(in_probes.saturating_sub(self.spare_cores)), now());
         self.core.handle(Event::Tick, now());
         while let Some(action) = self.core.poll_action(now()) {
             meter::count(&mut self.counts.jobs, &action);
@@ -419,6 +436,7 @@ impl Driver {
                 }
                 Action::Stop { lane } if self.gate.allows_stops() => self.jobs.cancel(lane),
                 Action::Stop { .. } => {}
+                Action::Resize { lane, lanes } => self.jobs.resize(lane, lanes),
                 Action::Start { lane, .. } => {
                     self.core.handle(
                         Event::Finished {

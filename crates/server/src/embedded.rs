@@ -30,6 +30,8 @@ const YIELD: Duration = Duration::from_secs(1);
 const YIELD_TO_JOBS: Duration = Duration::from_secs(6);
 /// A run of so quick a model does not much delay whatever shares its core.
 const QUICK: Duration = Duration::from_millis(1);
+/// A quicker job would gain little more from another lane than it takes to start a thread.
+const WORTH_SHARING: Duration = Duration::from_millis(2);
 /// With no jobs, checks are this many runs of each copy apart. That is about 0.2% of a core.
 const REST_IN_RUNS: u32 = 1500;
 /// A run that has ended before has every reason to end again, so it has this many times a load's limit.
@@ -52,6 +54,7 @@ pub struct Embedded {
     has_had_jobs_since_check: AtomicBool,
     /// Of the slowest kind of job.
     cost: Duration,
+    can_share: [bool; 2],
     footprint: Footprint,
     _reserve: Reserve,
     reloads: AtomicU64,
@@ -75,6 +78,7 @@ impl Embedded {
         )?;
         let mut probes = probes::record(bundle, &mut runner, &settings)?;
         let (cost, footprint) = (runner.cost(bundle.roles()), runner.footprint());
+        let can_share = runner.can_share().map(|it| it && cost >= WORTH_SHARING);
         tracing::debug!(bundle = %bundle.dir().display(), ?cost, "loaded");
 
         // A seal cannot show that a copy was damaged while it loaded. Another copy can, or known answers.
@@ -108,6 +112,7 @@ impl Embedded {
             wants_sample: takes_samples.into(),
             has_had_jobs_since_check: false.into(),
             cost,
+            can_share,
             reloads: 0.into(),
         };
         if !is_proven {
@@ -117,6 +122,16 @@ impl Embedded {
             embedded.check_copies(&mut embedded.checker.lock().unwrap(), &one_of_each)?;
         }
         Ok(embedded)
+    }
+
+    /// Whether such a job can use several lanes.
+    pub fn can_share(&self, role: Role) -> bool {
+        self.can_share[usize::from(role.is_parity())]
+    }
+
+    /// The cores that probes are taking.
+    pub fn in_probes(&self) -> usize {
+        self.pool.lock().unwrap().in_probes()
     }
 
     /// Hands a job to a worker, unless none is free yet. A quick job that `is_alone` runs on the
@@ -144,7 +159,7 @@ impl Embedded {
     ) -> Result<Output, Mishap> {
         let (pool, mishap) = (lease.pool.clone(), |failure| self.mishap(role, failure));
         let reply = reply.map_err(mishap)?;
-        let took = reply.took;
+        let took = reply.took + reply.saved;
         let output =
             pool.source.accept(&mut lease, (role, input), reply, pool.limits()).map_err(mishap)?;
         // A smaller job's time says nothing of a larger one's.

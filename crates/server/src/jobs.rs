@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::mpsc::{self, Sender};
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 use std::{io, thread};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -29,6 +30,8 @@ pub struct Jobs {
     can_stop: bool,
     threads: Sender<Task>,
     pub outcomes: VecDeque<Outcome>,
+    /// The lanes whose jobs have just ended, and the time that other lanes have saved each.
+    pub helped: Vec<(usize, Duration)>,
     /// The lanes whose jobs have just overrun.
     pub overruns: Vec<usize>,
     /// Jobs that yield and have just been told to stop, with their lanes.
@@ -71,6 +74,7 @@ impl Jobs {
             can_stop,
             threads,
             outcomes,
+            helped: Vec::new(),
             overruns,
             stopping,
             stopped,
@@ -120,6 +124,7 @@ impl Jobs {
                 Ok(mut worker) => {
                     // If that fails, its reply is found at its first look.
                     worker.is_watched = worker.is_watched || watch(worker.as_fd()).is_ok();
+                    worker.resize(inference.lanes);
                     let inference = Some(inference);
                     self.running.push(Running {
                         inference,
@@ -132,6 +137,12 @@ impl Jobs {
                 Err(mishap) => self.outcomes.push_back(inference.conclude(Err(mishap))),
             }
         }
+    }
+
+    pub fn resize(&mut self, lane: usize, lanes: u8) {
+        self.waiting.iter_mut().filter(|it| it.lane == lane).for_each(|it| it.lanes = lanes);
+        let is_there = |it: &&mut Running| it.inference.as_ref().is_some_and(|it| it.lane == lane);
+        self.running.iter_mut().filter(is_there).for_each(|it| it.worker.resize(lanes));
     }
 
     /// Frees the lane at once. Its worker stops before its next operator, or is soon ended.
@@ -211,6 +222,7 @@ impl Jobs {
         let has_hung = matches!(reply, Err(Failure::Endless(_) | Failure::Crashed));
         self.stopped.extend(stop.map(|it| (it, has_hung)));
         let Some(inference) = inference else { return };
+        self.helped.extend(reply.as_ref().map(|it| (inference.lane, it.saved)));
         let has_changes = reply.as_ref().is_ok_and(|it| !it.changes.is_empty());
         if has_changes || inference.model.reference.is_some() {
             _ = self.threads.send(Box::new(|| inference.finish(worker, reply)));

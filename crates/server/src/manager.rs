@@ -55,13 +55,13 @@ struct Held {
     /// What a rollback would want again.
     fallbacks: BTreeSet<String>,
     on_trial: BTreeSet<String>,
-    /// Those of the models that frontends are not told of, since they may yet have to change.
+    /// The models that frontends are not told of, since they may yet have to change.
     held_back: BTreeSet<String>,
     /// See [`Host::confirm`].
     confirmed: BTreeMap<String, Summary>,
     /// The fallbacks that are loaded and not offered, and until when.
     standby: Vec<(Arc<Model>, Instant)>,
-    /// Those whose load has been refused for want of memory, and is tried again now and then.
+    /// The bundles whose load has been refused for want of memory, and is tried again now and then.
     too_large: BTreeSet<String>,
     /// The share of the cores that queries had, before the last load that was not urgent.
     busy: f64,
@@ -150,7 +150,7 @@ impl ModelManager {
         }
     }
 
-    /// So that `status` no longer reports them.
+    /// Forgets the doubts that are over, so that `status` no longer reports them.
     fn forget_doubts(&self, is_over: impl Fn(&str) -> bool) {
         self.server.findings.send_if_modified(|findings| {
             findings.confirmed.extract_if(.., |digest, it| it.is_err() && is_over(digest)).count()
@@ -431,7 +431,7 @@ pub(crate) mod tests {
     }
 
     #[test]
-    fn one_whose_load_ends_after_its_withdrawal_is_never_offered() {
+    fn a_version_whose_load_ends_after_its_withdrawal_is_never_offered() {
         let ((manager, [old, new]), now) = (manager(), Instant::now());
         manager.keep([new.digest().to_string()].into(), [].into());
         let held = [now, now + GRACE].map(|time| held_at(&manager, time, false));

@@ -9,13 +9,14 @@ pub fn count<I, O>(jobs: &mut JobCounts, action: &Action<I, O>) {
     match action {
         Action::Start { role: Role::Model, .. } => jobs.model_runs += 1,
         Action::Start { role: Role::Parity(_), .. } => jobs.parity_runs += 1,
-        Action::Stop { .. } => {}
+        Action::Stop { .. } | Action::Resize { .. } => {}
         Action::Send { message, .. } => match message.update {
-            Update::Done { queued, ran, ran_on, .. } => {
+            Update::Done { queued, ran, ran_on, sharing, .. } => {
+                jobs.shared += u64::from(sharing.saved_percent > 0);
                 jobs.on_cpu += u64::from(ran_on == RanOn::Cpu);
                 jobs.on_cpu_after_failure += u64::from(ran_on == RanOn::CpuAfterFailure);
                 jobs.queued.record(queued);
-                jobs.ran.record(ran);
+                jobs.ran.record(ran.mul_f64(sharing.lanes().into()));
             }
             Update::Dropped { why: DropReason::Busy, .. } => jobs.busy += 1,
             Update::Dropped { why: DropReason::Cancelled | DropReason::Overran, .. } => {

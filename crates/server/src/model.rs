@@ -39,6 +39,10 @@ impl Model {
             && (self.reference.is_none() || self.bundle.undecoded(job.role, &job.input).is_none())
     }
 
+    pub(crate) fn can_share(&self, role: Role) -> bool {
+        self.embedded.as_ref().is_some_and(|it| it.can_share(role))
+    }
+
     /// Takes a frontend's word that we differ from other servers, unless our tolerance explains it.
     pub(crate) fn heeds(&self, dispute: &Dispute) -> bool {
         let is_heeded = !self.tolerance.explains(dispute.by);
@@ -66,6 +70,8 @@ pub struct Inference {
     pub role: Role,
     pub input: Bytes,
     pub(crate) yields: bool,
+    /// The lanes that it may use at present.
+    pub(crate) lanes: u8,
     cpu_only: bool,
     /// The engine's count as it began.
     loads: u64,
@@ -88,7 +94,7 @@ impl Inference {
         cpu_only: bool,
     ) -> Self {
         model.used.store(true, Relaxed);
-        Self { lane, loads: model.engine.loads(), model, role, input, yields, cpu_only }
+        Self { lane, loads: model.engine.loads(), model, role, input, yields, lanes: 1, cpu_only }
     }
 
     /// Runs a backend's job from start to end, on this thread.

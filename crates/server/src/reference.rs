@@ -457,7 +457,7 @@ mod tests {
     }
 
     #[test]
-    fn nor_does_a_shorter_run_after_fewer_mislabels() {
+    fn a_shorter_run_of_right_answers_after_fewer_mislabels_lets_no_wrong_file_off() {
         assert!(after((0..200).map(|at| at >= 9)).probation.is_some(), "it was let off");
     }
 

@@ -76,7 +76,7 @@ pub struct BackendArgs {
     /// `{version}` and `{digest}` are filled in from the bundle.
     #[arg(long, value_name = "NAME", default_value = "{model}-{digest}")]
     pub(crate) backend_model: String,
-    /// The same for its parity model.
+    /// The backend's name for a version's parity model, with the same placeholders.
     #[arg(long, value_name = "NAME", default_value = "{model}-{digest}-parity")]
     pub(crate) backend_parity: String,
     /// Send each bundle's models to the backend, and unload them when they retire. It must be a

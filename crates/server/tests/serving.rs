@@ -166,6 +166,8 @@ fn job(id: u64, bundle: &Bundle, role: Role) -> Job<Bytes> {
     let mut input = vec![1; bundle.input_bytes(role)];
     input[..400].fill(id as u8);
     Job {
+        width: 1,
+        borrows_at: None,
         id: JobId(id),
         bundle: bundle.digest(),
         role,
@@ -296,7 +298,7 @@ fn a_contradicted_server_tells_every_frontend_and_serves_again_if_it_then_agrees
 }
 
 #[test]
-fn one_that_still_differs_stays_out_without_its_accuser_until_that_is_lifted() {
+fn a_server_that_fails_a_recheck_stays_out_without_its_accuser_until_that_is_lifted() {
     let (server, digest) = (Server::start(&one_lane()), bundle(1).digest());
     let (mut accuser, failed) = (server.connect(), Update::FailedRecheck(digest, RecheckId(2)));
     accuser.send([recheck(2, 2), recheck(1, 1)]);

@@ -1,7 +1,6 @@
 //! Release 0.4 wrote lines that do not name their photo's content, so they may be another photo's.
 //! Only the model can tell. It is asked once for each, and a file beside the output records that.
 
-use std::collections::HashSet;
 use std::fs::{File, OpenOptions};
 use std::io::{BufRead, BufReader, Write};
 use std::path::Path;
@@ -9,7 +8,8 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use serde_json::Value;
 
-use crate::done::{Earlier, Hash, hash};
+use crate::done::Earlier;
+use crate::index::Index;
 
 /// Ten times what two exact answers may differ by.
 const TOLERANCE: f64 = 1e-3;
@@ -17,14 +17,16 @@ const TOLERANCE: f64 = 1e-3;
 pub struct Checked(File);
 
 impl Checked {
-    /// Also gives the hashes of its entries. A damaged one matches no file, which is checked again.
-    pub fn open(path: &Path) -> Result<(Self, HashSet<Hash>)> {
+    /// Also gives its entries. A damaged one matches no file, which is checked again.
+    pub fn open(path: &Path) -> Result<(Self, Index)> {
         let file = OpenOptions::new().read(true).append(true).create(true).open(path);
         let file = file.with_context(|| {
             format!("cannot open `{}`; put `--out` in a folder that you may write", path.display())
         })?;
-        let entries = BufReader::new(&file).split(b'\n').map(|entry| entry.map(hash));
-        let entries = entries.collect::<Result<_, _>>()?;
+        let (entries, ()) = Index::build(path.parent().expect("it is a file's"), |index| {
+            let mut entries = BufReader::new(&file).split(b'\n');
+            entries.try_for_each(|entry| index.insert(&entry?, &[]).map(drop))
+        })?;
         Ok((Self(file), entries))
     }
 

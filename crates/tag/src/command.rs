@@ -1,23 +1,22 @@
-//! The command's flags, and its loop.
+//! The command's loop, which reads, sends and records many photos at once.
 
 use std::cell::Cell;
-use std::fs;
-use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
-use clap::value_parser;
+use anyhow::{Result, anyhow, ensure};
 use futures::{StreamExt, stream};
 use indicatif::{ProgressBar, ProgressStyle};
 use rustix::process::{Resource, getrlimit};
 use tokio::sync::{Semaphore, mpsc};
 use tokio::task::spawn_blocking;
 
+use crate::Args;
 use crate::done::Earlier;
-use crate::files::{File, ToDo};
+use crate::file::File;
 use crate::fleet::{Fleet, Outcome};
 use crate::line::Line;
 use crate::output::Output;
+use crate::source::{Source, ToDo};
 
 /// For each frontend named. It takes about twice as much background work before it refuses more.
 const QUERIES_AT_ONCE: usize = 64;
@@ -27,103 +26,85 @@ const MOST_AT_ONCE: usize = 512;
 const SPARE_DESCRIPTORS: u64 = 64;
 const KIB_AT_ONCE: usize = 16 << 10;
 const MOST_KIB_AT_ONCE: usize = 128 << 10;
+/// Beyond those, for a store's latency: 5,000 objects a second if each takes 50 ms.
+const OBJECTS_AHEAD: usize = 256;
+const KIB_AHEAD: usize = 128 << 10;
 /// Where there is no terminal for a bar.
 const REPORT_EVERY: Duration = Duration::from_secs(10);
 /// How many of the files that are left for the next run are named.
 const MOST_NAMED: u64 = 20;
 
-#[derive(Debug, clap::Args)]
-pub struct Args {
-    /// Every file in it and its subfolders gets a line
-    pub(crate) folder: PathBuf,
-    /// The frontends' HTTP ports, as `[https://]HOST:PORT`
-    #[arg(long, value_name = "A,B,...", value_delimiter = ',', required = true)]
-    pub(crate) frontends: Vec<String>,
-    /// The lines are added to this file. A photo that has its tags there is passed over
-    #[arg(long, value_name = "FILE.jsonl")]
-    out: PathBuf,
-    /// Each as `MODEL` or `MODEL/VERSION` [default: the one that answers at /classify]
-    #[arg(long, value_name = "A,B,...", value_delimiter = ',')]
-    pub(crate) models: Vec<String>,
-    /// How many labels each result has
-    #[arg(long, default_value_t = 5, value_parser = value_parser!(u32).range(1..))]
-    pub(crate) top: u32,
-    /// The most photos under way at once [default: 64 for each of `--frontends`, over the number of models]
-    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..))]
-    concurrency: Option<u16>,
-    /// A larger photo is left for another run. The frontends' flag of this name holds too
-    #[arg(long, default_value_t = 16, value_parser = value_parser!(u32).range(1..=1024))]
-    pub(crate) max_body_mb: u32,
-    /// Stop if no photo has been finished for this long
-    #[arg(long, value_name = "SECONDS", default_value_t = 600)]
-    pub(crate) give_up_s: u64,
-    /// For frontends with `--tokens`. Prefer the variable, which other users cannot see
-    #[arg(long, env = "TAILCUT_TOKEN", hide_env_values = true)]
-    pub(crate) token: Option<String>,
-    /// A PEM file of the authorities that sign `https://` frontends [default: the system's]
-    #[arg(long, value_name = "FILE")]
-    pub(crate) frontends_ca: Option<PathBuf>,
-}
-
 /// Succeeds once every file has a line.
 pub fn run(mut args: Args) -> Result<()> {
-    fs::read_dir(&args.folder).with_context(|| {
-        format!("cannot read `{}`; name a folder of photos", args.folder.display())
-    })?;
+    let source = Source::open(&args)?;
     args.models.iter_mut().for_each(|model| *model = model.trim().into());
     tailcut_wire::raise_open_file_limit();
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let tagged = runtime.block_on(tag(&args));
+    let tagged = runtime.block_on(tag(&args, &source));
     // A walk of a large folder may be far from its end.
     runtime.shutdown_background();
     tagged
 }
 
-async fn tag(args: &Args) -> Result<()> {
+async fn tag(args: &Args, source: &Source) -> Result<()> {
     let fleet = Fleet::connect(args).await?;
     let file = Output::lock(&args.out)?;
     let trial = if file.metadata()?.len() > 0 { fleet.trial_line().await? } else { None };
     let (mut output, done) = Output::read(file, &args.out, &args.models, trial.as_ref())?;
-    let bar = ProgressBar::no_length().with_style(ProgressStyle::with_template(
-        "{wide_bar} {human_pos} of {human_len} files, {per_sec}, {eta} left",
-    )?);
+    let bar = ProgressBar::no_length().with_style(ProgressStyle::with_template(match source {
+        Source::Stdin { .. } => "{human_pos} files, {per_sec}",
+        _ => "{wide_bar} {human_pos} of {human_len} files, {per_sec}, {eta} left",
+    })?);
     let at_once = (QUERIES_AT_ONCE * args.frontends.len()).div_ceil(args.models.len().max(1));
     let at_once = args.concurrency.map_or(at_once.min(MOST_AT_ONCE), usize::from);
     // Each photo may hold a file and a socket.
     let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-    let at_once = at_once.min((descriptors.saturating_sub(SPARE_DESCRIPTORS) / 2).max(1) as usize);
-
-    let earlier = done.count();
-    let to_do = ToDo::new(&args.folder, &output.paths(), done);
-    let (counted, total, (found, mut files)) = (to_do.clone(), bar.clone(), mpsc::channel(at_once));
-    spawn_blocking(move || total.set_length(counted.walk().count() as u64));
-    let walk = spawn_blocking(move || to_do.walk().all(|file| found.blocking_send(file).is_ok()));
-
+    let most_open = (descriptors.saturating_sub(SPARE_DESCRIPTORS) / 2).max(1) as usize;
     let most_kib = (KIB_AT_ONCE * args.frontends.len()).min(MOST_KIB_AT_ONCE);
-    let (memory, most_bytes) = (Semaphore::new(most_kib), u64::from(args.max_body_mb) << 20);
+    let (ahead, kib_ahead) =
+        if matches!(source, Source::Folder(_)) { (0, 0) } else { (OBJECTS_AHEAD, KIB_AHEAD) };
+    let most_held = (at_once + ahead).min(most_open);
+
+    let earlier = done.count;
+    let to_do = ToDo::new(source.clone(), &output.paths(), done);
+    let (counted, total, (found, mut files)) =
+        (to_do.clone(), bar.clone(), mpsc::channel(most_held));
+    spawn_blocking(move || counted.count().map(|count| total.set_length(count)));
+    let walk = spawn_blocking(move || {
+        to_do.walk(|file| found.blocking_send(file).map_err(|_| anyhow!("the run has ended")))
+    });
+
+    // A photo takes room in `held` before it is read, and then in the other two before it is sent.
+    let [held, sent, turns] = [most_kib + kib_ahead, most_kib, at_once].map(Semaphore::new);
+    let most_bytes = u64::from(args.max_body_mb) << 20;
     let (under_way, busy_since) = (Cell::new(0), Cell::new(Instant::now()));
     let tag_one = async |mut file: File| {
-        if under_way.replace(under_way.get() + 1) == 0 {
-            busy_since.set(Instant::now());
+        if file.bytes.is_none() {
+            file = spawn_blocking(move || file.measure().map(|()| file)).await??;
         }
-        let _room =
-            memory.acquire_many(file.bytes.div_ceil(1 << 10).min(most_kib as u64) as u32).await?;
+        let kib =
+            file.bytes.unwrap_or(0).min(most_bytes).div_ceil(1 << 10).min(most_kib as u64) as u32;
+        let _room = held.acquire_many(kib).await?;
         let (read, file) = spawn_blocking(move || (file.read(most_bytes), file)).await?;
-        let photo = match read {
+        let photo = match read? {
             Ok(photo) => photo,
             Err(outcome) => return Ok((file, None, outcome)),
         };
         let sha256 = format!("{:x}", photo.sha256);
-        let outcome = match file.earlier {
-            Some(line) if line.has_tags_of(&sha256) => Outcome::Unchanged,
-            line => {
-                fleet.tag(&photo, line.map_or(0, Earlier::labels_to_check).max(args.top)).await?
-            }
-        };
+        if file.earlier.is_some_and(|line| line.has_tags_of(&sha256)) {
+            return Ok((file, Some(sha256), Outcome::Unchanged));
+        }
+        let _room = (turns.acquire().await?, sent.acquire_many(kib).await?);
+        if under_way.replace(under_way.get() + 1) == 0 {
+            busy_since.set(Instant::now());
+        }
+        let top = file.earlier.map_or(0, Earlier::labels_to_check).max(args.top);
+        let outcome = fleet.tag(&photo, top).await?;
+        under_way.update(|it| it - 1);
         anyhow::Ok((file, Some(sha256), outcome))
     };
     let mut outcomes = std::pin::pin!(
-        stream::poll_fn(|it| files.poll_recv(it)).map(tag_one).buffer_unordered(at_once)
+        stream::poll_fn(|it| files.poll_recv(it)).map(tag_one).buffer_unordered(most_held)
     );
 
     let (mut tagged, mut failed, mut left) = (0, 0, 0);
@@ -131,14 +112,13 @@ async fn tag(args: &Args) -> Result<()> {
     let record_all = async {
         loop {
             let Ok(next) = tokio::time::timeout(patience, outcomes.next()).await else {
-                // To pass over finished files may take any time.
+                // To find and read files may take any time.
                 if under_way.get() == 0 || busy_since.get().elapsed() < patience {
                     continue;
                 }
                 return Err(fleet.stuck());
             };
             let Some((file, sha256, outcome)) = next.transpose()? else { break };
-            under_way.update(|it| it - 1);
             let outcome = match (outcome, file.earlier) {
                 (Outcome::Tagged(tags), Some(line)) if output.has_tags(line, &tags)? => {
                     Outcome::Unchanged
@@ -152,8 +132,7 @@ async fn tag(args: &Args) -> Result<()> {
                 Outcome::Left(why) => {
                     left += 1;
                     if left <= MOST_NAMED {
-                        let path = args.folder.join(&file.path);
-                        bar.suspend(|| eprintln!("left `{}`: {why}", path.display()));
+                        bar.suspend(|| eprintln!("left `{}`: {why}", source.show(&file.path)));
                     }
                 }
             }
@@ -165,8 +144,7 @@ async fn tag(args: &Args) -> Result<()> {
                 eprintln!("{} of {total} files, {:.0} a second", bar.position(), bar.per_sec());
             }
         }
-        ensure!(walk.await?, "the folder was not walked to its end");
-        Ok(())
+        walk.await?
     };
     let recorded = record_all.await;
     bar.finish_and_clear();

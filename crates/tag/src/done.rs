@@ -1,7 +1,5 @@
 //! What earlier runs have done. Tags hold for one file's content, and an error never holds.
 
-use std::cmp::Reverse;
-use std::collections::HashSet;
 use std::fs::Metadata;
 use std::ops::Range;
 use std::os::unix::ffi::OsStrExt;
@@ -9,27 +7,32 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
+use anyhow::Result;
+use serde::{Deserialize, Serialize};
+use tailcut_objects::Object;
+
+use crate::index::{Draft, Index};
 use crate::line::Line;
 
 /// The coarsest clock of any file system. Two writes within it may leave the same times.
 const CLOCK_STEP: Duration = Duration::from_secs(2);
 
-/// Each path's latest line, as hashes: 64 MB for a million.
 pub struct Done {
-    lines: Vec<Earlier>,
+    /// Each path's latest line.
+    lines: Index,
+    pub count: u64,
     /// The entries of [`Checked`](crate::checked::Checked).
-    pub checked: HashSet<Hash>,
+    pub checked: Option<Index>,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Earlier {
-    path: Hash,
     /// Its place in the output, from 1.
     pub number: u64,
     says: Says,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 enum Says {
     Tags {
         sha256: Hash,
@@ -50,9 +53,9 @@ enum Says {
     },
 }
 
-pub type Hash = [u8; 16];
+type Hash = [u8; 16];
 
-pub fn hash(bytes: impl AsRef<[u8]>) -> Hash {
+fn hash(bytes: impl AsRef<[u8]>) -> Hash {
     *blake3::hash(bytes.as_ref()).as_bytes().first_chunk().expect("it is longer")
 }
 
@@ -68,6 +71,11 @@ pub fn stamp(file: &Metadata) -> Option<String> {
     let numbers = times.map(i64::cast_unsigned).into_iter().chain([file.ino(), file.len()]);
     let bytes = Vec::from_iter(numbers.flat_map(u64::to_le_bytes));
     Some(blake3::hash(&bytes).to_hex()[..16].into())
+}
+
+pub fn object_stamp(object: &Object) -> Option<String> {
+    let text = format!("{} {}", object.version.as_ref()?, object.key);
+    Some(blake3::hash(text.as_bytes()).to_hex()[..16].into())
 }
 
 impl Earlier {
@@ -92,7 +100,17 @@ impl Earlier {
                 labels: line.most_labels() as u32,
             },
         };
-        Self { path: hash(line.path().as_os_str().as_bytes()), number, says }
+        Self { number, says }
+    }
+
+    /// Makes it the latest line of its `path`, and gives the one that was.
+    pub fn add_to(self, lines: &mut Draft, path: &Path) -> Result<Option<Self>> {
+        let before = lines.insert(path.as_os_str().as_bytes(), &postcard::to_stdvec(&self)?)?;
+        Ok(before.map(|it| postcard::from_bytes(&it)).transpose()?)
+    }
+
+    pub fn has_stamp(&self, now: Option<String>) -> bool {
+        matches!(self.says, Says::Tags { stamp: Some(then), .. } if Some(then) == now.map(hash))
     }
 
     pub fn has_tags_of(&self, content: &str) -> bool {
@@ -126,38 +144,22 @@ impl Earlier {
 }
 
 impl Done {
-    /// Also gives the numbers of the lines whose paths have a later one.
-    pub fn new(mut lines: Vec<Earlier>) -> (Self, Vec<u64>) {
-        let mut outdated = Vec::new();
-        lines.sort_unstable_by_key(|it| (it.path, Reverse(it.number)));
-        lines.dedup_by(|line, later| {
-            outdated.extend((line.path == later.path).then_some(line.number));
-            line.path == later.path
-        });
-        (Self { lines, checked: HashSet::new() }, outdated)
+    pub fn new(lines: Index, count: u64) -> Self {
+        Self { lines, count, checked: None }
     }
 
-    pub fn line_of(&self, path: &Path) -> Option<Earlier> {
-        let path = hash(path.as_os_str().as_bytes());
-        self.lines.binary_search_by_key(&path, |it| it.path).ok().map(|at| self.lines[at])
+    pub fn line_of(&self, path: &Path) -> Result<Option<Earlier>> {
+        let line = self.lines.get(path.as_os_str().as_bytes())?;
+        Ok(line.map(|it| postcard::from_bytes(&it)).transpose()?)
     }
 
-    /// Whether the line's tags are known to be this file's, without reading it.
-    pub fn holds(&self, line: Earlier, file: &Metadata) -> bool {
-        match line.says {
-            Says::Tags { stamp: then, .. } => then.is_some() && then == stamp(file).map(hash),
-            Says::TagsOfUnknownContent { .. } => stamp(file)
-                .and_then(|it| line.checked_entry(&it))
-                .is_some_and(|entry| self.checked.contains(&hash(entry))),
-            Says::TooLittle { .. } => false,
+    /// Whether the line's tags are known to be those of the file with this `stamp`.
+    pub fn holds(&self, line: Option<Earlier>, stamp: impl Fn() -> Option<String>) -> Result<bool> {
+        let Some(line) = line else { return Ok(false) };
+        let entry = || line.checked_entry(&stamp()?);
+        match self.checked.as_ref().and_then(|checked| Some((checked, entry()?))) {
+            Some((checked, entry)) => Ok(checked.get(entry.as_bytes())?.is_some()),
+            None => Ok(line.has_stamp(stamp())),
         }
-    }
-
-    pub fn has_unknown_content(&self) -> bool {
-        self.lines.iter().any(|it| it.to_check().is_some())
-    }
-
-    pub fn count(&self) -> usize {
-        self.lines.len()
     }
 }

@@ -81,7 +81,7 @@ struct Tries {
     was_called_bad: bool,
 }
 
-enum Verdict {
+enum NextStep {
     Final,
     Retry,
     Leave(String),
@@ -113,24 +113,26 @@ impl Failure {
     }
 
     /// It is final only if the photo is to blame. A fault of the whole run is an error.
-    fn verdict(self, tries: &Tries) -> Result<Verdict> {
+    fn next_step(self, tries: &Tries) -> Result<NextStep> {
         Ok(match &*self.reason {
             // It may have been damaged on its way.
-            "bad_input" if !tries.was_called_bad => Verdict::Retry,
+            "bad_input" if !tries.was_called_bad => NextStep::Retry,
             // These name a frontend's limit or library, the version's flags, or our own header.
             "bad_input" | "too_large"
                 if ["`--", "`libheif1`", "`Content-Digest`"]
                     .iter()
                     .any(|it| self.error.contains(it)) =>
             {
-                Verdict::Leave(self.error)
+                NextStep::Leave(self.error)
             }
-            "bad_input" | "too_large" | "model_failed" => Verdict::Final,
-            "quarantined" if tries.start.elapsed() >= QUARANTINE_PATIENCE => Verdict::Final,
+            "bad_input" | "too_large" | "model_failed" => NextStep::Final,
+            "quarantined" if tries.start.elapsed() >= QUARANTINE_PATIENCE => NextStep::Final,
             _ if self.is_decoder_fault() && tries.decoder_faults >= MOST_DECODER_FAULTS => {
-                Verdict::Leave(self.error)
+                NextStep::Leave(self.error)
             }
-            "quarantined" | "overloaded" | "unavailable" | "deadline" | "stalled" => Verdict::Retry,
+            "quarantined" | "overloaded" | "unavailable" | "deadline" | "stalled" => {
+                NextStep::Retry
+            }
             _ => bail!("{}", self.error),
         })
     }
@@ -249,11 +251,11 @@ impl<'a> Fleet<'a> {
             for (model, result) in results {
                 let failure = Failure::in_json(&result);
                 let outcome = if failure.is_some() { Outcome::Failed } else { Outcome::Tagged };
-                match failure.map_or(Ok(Verdict::Final), |it| it.verdict(&tries))? {
-                    Verdict::Final if is_for_all => return Ok(outcome(result.get().into())),
-                    Verdict::Final => _ = ended.results.insert(model, result),
-                    Verdict::Retry => {}
-                    Verdict::Leave(why) => return Ok(Outcome::Left(why)),
+                match failure.map_or(Ok(NextStep::Final), |it| it.next_step(&tries))? {
+                    NextStep::Final if is_for_all => return Ok(outcome(result.get().into())),
+                    NextStep::Final => _ = ended.results.insert(model, result),
+                    NextStep::Retry => {}
+                    NextStep::Leave(why) => return Ok(Outcome::Left(why)),
                 }
             }
             left.retain(|model| !ended.results.contains_key(model));

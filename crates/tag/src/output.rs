@@ -6,10 +6,12 @@ use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt, fchown};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
+use roaring::RoaringTreemap;
 use tempfile::NamedTempFile;
 
 use crate::checked::{Checked, are_alike};
 use crate::done::{Done, Earlier};
+use crate::index::{Draft, Index};
 use crate::line::{Line, bare, is_cut_short};
 
 const LONGEST_LINE: u64 = 64 << 20;
@@ -19,12 +21,16 @@ pub struct Output {
     path: PathBuf,
     checked: Option<Checked>,
     /// The numbers of the lines that no longer hold.
-    outdated: Vec<u64>,
+    outdated: RoaringTreemap,
 }
 
 impl Output {
     pub fn lock(path: &Path) -> Result<File> {
         let shown = path.display();
+        ensure!(
+            !tailcut_objects::is_url(path),
+            "lines cannot be added to `{shown}`\nhint: pass `--out` a file, and copy it there at the end"
+        );
         let file =
             OpenOptions::new().read(true).append(true).create(true).open(path).with_context(
                 || format!("cannot open `{shown}`; pass `--out` a file that you may write"),
@@ -41,14 +47,36 @@ impl Output {
 
     /// Drops a last line that was cut short, and changes nothing in a file that is not ours.
     pub fn read(
-        mut file: File,
+        file: File,
         path: &Path,
         models: &[String],
         trial: Option<&Line>,
     ) -> Result<(Self, Done)> {
-        let shown = path.display();
-        let (mut reader, mut text) = (BufReader::new(&file), Vec::new());
-        let (mut lines, mut length, mut is_ended) = (Vec::new(), 0, true);
+        let (whole, outdated) = (fs::canonicalize(path)?, RoaringTreemap::new());
+        let mut output = Self { file, path: whole.clone(), checked: None, outdated };
+        let (lines, (count, to_check)) =
+            Index::build(whole.parent().expect("it is a file's"), |lines| {
+                output.read_lines(lines, path, models, trial)
+            })?;
+        let mut done = Done::new(lines, count);
+        if to_check > 0 {
+            let [.., path] = output.paths();
+            (output.checked, done.checked) = Some(Checked::open(&path)?).unzip();
+        }
+        Ok((output, done))
+    }
+
+    /// Gives the number of paths, and how many of their latest lines do not name their content.
+    fn read_lines(
+        &mut self,
+        lines: &mut Draft,
+        path: &Path,
+        models: &[String],
+        trial: Option<&Line>,
+    ) -> Result<(u64, u64)> {
+        let (shown, mut file) = (path.display(), &self.file);
+        let (mut reader, mut text) = (BufReader::new(file), Vec::new());
+        let (mut count, mut to_check, mut length, mut is_ended) = (0, 0, 0, true);
         for number in 1.. {
             text.clear();
             if reader.by_ref().take(LONGEST_LINE).read_until(b'\n', &mut text)? == 0 {
@@ -63,12 +91,15 @@ impl Output {
                          or another `--out`"
                     );
                     let place = length..length + text.len() as u64;
-                    lines.push(Earlier::new(number, &line, json, place, trial));
+                    let latest = Earlier::new(number, &line, json, place, trial);
+                    let before = latest.add_to(lines, line.path())?;
+                    self.outdated.extend(before.map(|it| it.number));
+                    count += u64::from(before.is_none());
+                    to_check += u64::from(latest.to_check().is_some());
+                    to_check -= u64::from(before.and_then(Earlier::to_check).is_some());
                 }
                 Err(_) if json.is_empty() => {}
-                Err(_)
-                    if reader.fill_buf()?.is_empty() && is_cut_short(&text, lines.is_empty()) =>
-                {
+                Err(_) if reader.fill_buf()?.is_empty() && is_cut_short(&text, count == 0) => {
                     file.set_len(length)?;
                     break;
                 }
@@ -82,14 +113,7 @@ impl Output {
         if !is_ended {
             file.write_all(b"\n")?;
         }
-        let (mut done, outdated) = Done::new(lines);
-        let mut output = Self { file, path: fs::canonicalize(path)?, checked: None, outdated };
-        if done.has_unknown_content() {
-            let [.., path] = output.paths();
-            let (checked, entries) = Checked::open(&path)?;
-            (output.checked, done.checked) = (Some(checked), entries);
-        }
-        Ok((output, done))
+        Ok((count, to_check))
     }
 
     /// Itself, the file for the lines that no longer hold, and that of [`Checked`].
@@ -117,7 +141,7 @@ impl Output {
     }
 
     pub fn outdate(&mut self, line: Earlier) {
-        self.outdated.push(line.number);
+        self.outdated.insert(line.number);
     }
 
     pub fn finish(mut self) -> Result<()> {
@@ -145,11 +169,10 @@ impl Output {
         _ = fchown(&new, Some(old.uid()), Some(old.gid()));
         new.as_file().set_permissions(old.permissions())?;
 
-        self.outdated.sort_unstable();
         self.file.rewind()?;
         let mut writers = [new.as_file(), &replaced].map(BufWriter::new);
         for (number, text) in (1..).zip(BufReader::new(&self.file).split(b'\n')) {
-            let writer = &mut writers[usize::from(self.outdated.binary_search(&number).is_ok())];
+            let writer = &mut writers[usize::from(self.outdated.contains(number))];
             writer.write_all(&[&text?[..], b"\n"].concat())?;
         }
         for writer in writers {

@@ -30,7 +30,10 @@ use crate::socket::{ClientIo, Socket, handshake};
 use crate::stream::{BUFFER_BYTES, Stream};
 use crate::supervisor::{LINGER, Supervisor, wait_for_requests};
 use crate::triage::{self, HASTY, in_turn, pace, wait_turn};
-use crate::{Io, Limits, Protocol, Service, http, http2};
+use crate::{Io, Limits, Protocol, Service, http, http2, relay};
+
+/// Nearly all answers are shorter.
+const UNSENT_TO_A_PROXY: u32 = 32 << 10;
 
 /// How long open connections still take requests once the listeners have closed.
 const LAST_REQUESTS: Duration = Duration::from_millis(100);
@@ -281,10 +284,18 @@ impl<S: Service> Acceptor<S> {
         }
         let (service, limits) = (&*self.service, &self.limits);
         let server = http1::Server { service, stream, connection, limits };
-        if in_turn(pin!(server.run()), |cx, at| server.can_wait(cx, at)).await == After::Upgrade {
+        if let After::Upgrade(asked) =
+            in_turn(pin!(server.run()), |cx, at| server.can_wait(cx, at)).await
+        {
             connection.state().is_upgraded = true;
             let stop = async { _ = connection.closing.wait().await };
-            in_turn(Box::pin(self.service.upgraded(stream, connection, stop)), |_, _| HASTY).await;
+            let relaying = Box::pin(self.service.upgraded(stream, &asked, connection, stop));
+            let tuning = Box::pin(relay::keep_tuned(stream.fd(), UNSENT_TO_A_PROXY));
+            tokio::select! {
+                biased;
+                never = tuning => match never {},
+                () = in_turn(relaying, |_, _| HASTY) => {}
+            }
         }
     }
 }

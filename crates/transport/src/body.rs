@@ -43,8 +43,8 @@ pub async fn read(
     // While we read nothing the client can send nothing, so a fresh last byte proves little.
     let mut longest_wait = origin.arrived.elapsed();
     // A fast uploader must not keep the thread from other queries. But a gRPC connection takes turns
-    // already, and has reserved only what one turn brings.
-    let must_yield = !origin.is_reserved;
+    // already, and has reserved only what one turn brings. A relay hands over a few pieces at a time.
+    let must_yield = !origin.is_reserved && origin.connection.is_some();
     let (mut trailers, came) = (None, AtomicUsize::new(0));
     let reading =
         collect(body, limits.max_body_bytes(), lease, must_yield, &mut trailers, |bytes| {

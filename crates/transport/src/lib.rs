@@ -45,7 +45,7 @@ pub mod triage;
 mod window;
 
 pub use acceptor::{Acceptor, Port};
-pub use connection::{ANONYMOUS_CALLS, Connection};
+pub use connection::{ANONYMOUS_CALLS, Connection, Guard};
 pub use due::Due;
 pub use hidden_timeouts::HiddenTimeouts;
 pub use http2::authority::PlainAuthority;

@@ -8,6 +8,8 @@ use std::sync::LazyLock;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use procfs_core::FromRead;
+use procfs_core::process::{MMapPath, MemoryMaps};
 use rustix::time::{ClockId, clock_gettime};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
@@ -19,6 +21,7 @@ use tokio::task::{JoinError, JoinHandle};
 /// thread is busy, tokio would by default take only one task in 31 from there.
 pub fn build() -> io::Result<Runtime> {
     load_code();
+    lock_code();
     handshakes();
     let runtime = Builder::new_current_thread().global_queue_interval(2).enable_all().build()?;
     // The handler stays, so a log that reaches `ulimit -f` fails its write and ends nothing.
@@ -30,6 +33,18 @@ pub fn build() -> io::Result<Runtime> {
 /// and holds up all the others.
 fn load_code() {
     _ = File::open("/proc/self/exe").and_then(|mut it| io::copy(&mut it, &mut io::sink()));
+}
+
+/// Keeps the executable and its libraries in memory, where a kernel that reclaims cold pages would drop
+/// them again within seconds. It takes `CAP_IPC_LOCK`, or a `ulimit -l` of their size.
+#[expect(unsafe_code, reason = "there is no safe way to lock memory")]
+fn lock_code() {
+    let maps = MemoryMaps::from_file("/proc/self/maps").into_iter().flatten();
+    for map in maps.filter(|it| matches!(it.pathname, MMapPath::Path(_))) {
+        let (start, end) = map.address;
+        // SAFETY: locking neither reads nor changes the memory, and fails where nothing is mapped.
+        unsafe { libc::mlock(start as *const libc::c_void, (end - start) as usize) };
+    }
 }
 
 /// Where connections are opened. A TLS handshake costs as much as ten queries, and they come in

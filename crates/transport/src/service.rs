@@ -37,6 +37,7 @@ pub trait Service: Send + Sync + 'static {
     fn upgraded(
         self: &Arc<Self>,
         _socket: impl Io,
+        _asked: &HeaderMap,
         _connection: &Arc<Connection>,
         _stop: impl Future<Output = ()> + Send,
     ) -> impl Future<Output = ()> + Send {

@@ -3,12 +3,14 @@
 use std::future::{pending, poll_fn};
 use std::io;
 use std::mem::MaybeUninit;
+use std::os::fd::OwnedFd;
 use std::pin::{Pin, pin};
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
 
 use bytes::{Buf, BufMut, Bytes};
+use tokio::io::unix::AsyncFd;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf};
 
 use crate::connection::{Activity, Connection, Guard};
@@ -93,6 +95,10 @@ impl<S: ClientIo> Stream<S> {
             state.ahead = Some(arrival.into());
         }
         state.buffer.clone()
+    }
+
+    pub fn fd(&self) -> Arc<AsyncFd<OwnedFd>> {
+        self.0.lock().unwrap().socket.fd().clone()
     }
 
     /// What has been read, and not yet taken.

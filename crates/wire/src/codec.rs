@@ -14,7 +14,7 @@ use std::time::Duration;
 use bytes::{Buf, BufMut, Bytes};
 use tailcut_core::protocol::{
     Class, Cores, Dispute, DropReason, Job, JobId, Keep, Load, Opening, Passing, Priority, RanOn,
-    Recheck, RecheckId, Tag, ToFrontend, ToServer, Update, Version,
+    Recheck, RecheckId, Sharing, Tag, ToFrontend, ToServer, Update, Version,
 };
 use tailcut_core::{Digest, Fingerprint, Output, Role, SizeId, Time};
 
@@ -65,7 +65,7 @@ const PING: u8 = 80;
 const UNUSED: u8 = 0;
 
 impl<I: AsRef<[u8]>> Encode for ToServer<I> {
-    fn encode(&self, _: Version, out: &mut Vec<u8>) {
+    fn encode(&self, version: Version, out: &mut Vec<u8>) {
         match self {
             Self::Run(job) => {
                 out.put_u8(RUN);
@@ -92,6 +92,11 @@ impl<I: AsRef<[u8]>> Encode for ToServer<I> {
                     out.put_slice(&tag.0);
                     out.put_u64_le(until.as_nanos());
                     out.put_u64_le(owner);
+                }
+                if version >= Version::V7 {
+                    out.put_u8(job.width);
+                    out.put_u8(job.borrows_at.is_some().into());
+                    job.borrows_at.into_iter().for_each(|at| out.put_u64_le(at.as_nanos()));
                 }
                 out.put_slice(job.input.as_ref());
             }
@@ -181,6 +186,12 @@ impl Decode for ToServer<Bytes> {
                 } else {
                     None
                 },
+                width: if version >= Version::V7 { rest.try_get_u8()? } else { 1 },
+                borrows_at: if version >= Version::V7 && get_flag(rest)? {
+                    Some(Time::from_nanos(rest.try_get_u64_le()?))
+                } else {
+                    None
+                },
                 input: Bytes::copy_from_slice(std::mem::take(rest)),
             }),
             PING => Self::Ping,
@@ -225,7 +236,7 @@ impl Encode for ToFrontend<Output> {
                 out.put_u16_le(*lanes);
                 out.extend(bundles.iter().flat_map(|bundle| bundle.0));
             }
-            Update::Done { job, bundle, output, queued, ran, ran_on } => {
+            Update::Done { job, bundle, output, queued, ran, ran_on, sharing } => {
                 out.put_u8(if output.others.is_some() { DONE_WITH_OTHERS } else { DONE });
                 out.put_u64_le(job.0);
                 out.put_slice(&bundle.0);
@@ -237,6 +248,9 @@ impl Encode for ToFrontend<Output> {
                         RanOn::Cpu => 1,
                         RanOn::CpuAfterFailure => 2,
                     });
+                    out.put_u8(sharing.widest);
+                    out.put_u16_le(sharing.more_lanes);
+                    out.put_u16_le(sharing.saved_percent);
                 }
                 put_output(out, output);
             }
@@ -311,6 +325,7 @@ impl Decode for ToFrontend<Output> {
                     2 => RanOn::CpuAfterFailure,
                     _ => return Err(LinkError::Malformed),
                 },
+                sharing: if version >= Version::V7 { get_sharing(rest)? } else { Sharing::NONE },
                 output: get_output(tag == DONE_WITH_OTHERS, rest)?,
             },
             COLLECTED => Update::Collected {
@@ -386,6 +401,11 @@ fn put_output(out: &mut Vec<u8>, output: &Output) {
 fn get_output(has_others: bool, rest: &mut &[u8]) -> Result<Output, LinkError> {
     let others = has_others.then(|| get_counted(rest)).transpose()?;
     Ok(Output { others, scores: get_chunks(rest).map(f32::from_le_bytes).collect() })
+}
+
+fn get_sharing(rest: &mut &[u8]) -> Result<Sharing, LinkError> {
+    let (widest, more_lanes) = (rest.try_get_u8()?, rest.try_get_u16_le()?);
+    Ok(Sharing { widest, more_lanes, saved_percent: rest.try_get_u16_le()? })
 }
 
 fn get_tag(rest: &mut &[u8]) -> Result<Tag, LinkError> {

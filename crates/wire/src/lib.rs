@@ -17,5 +17,5 @@ pub use codec::{Decode, Encode};
 pub use error::LinkError;
 pub use link::{Link, MAX_BACKLOG_BYTES};
 pub use links::{Heard, Links, Waker};
-pub use os::{prepare_socket, raise_open_file_limit};
+pub use os::{RESTART_BBR_EVERY, prepare_socket, raise_open_file_limit, send_promptly};
 pub use vital::{Vital, vital};

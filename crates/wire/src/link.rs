@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use std::io::{ErrorKind, IoSlice, Read, Write};
 
 use bytes::{Buf, Bytes};
+use tailcut_core::Time;
 use tailcut_core::protocol::Version;
 
 use crate::greeting::{GREETING_BYTES, choose, greeting, offer, read_greeting, read_offer};
@@ -28,6 +29,7 @@ pub struct Link<S> {
     /// What is to be written: these pieces, and then the outbox.
     pieces: VecDeque<Bytes>,
     outbox: Vec<u8>,
+    pub(crate) tuned_at: Time,
 }
 
 #[derive(Clone, Copy)]
@@ -58,7 +60,14 @@ impl<S: Read + Write> Link<S> {
     }
 
     fn opening(stream: S, stage: Stage, outbox: Vec<u8>) -> Self {
-        Self { stream, stage, inbox: Vec::new(), pieces: VecDeque::new(), outbox }
+        Self {
+            stream,
+            stage,
+            inbox: Vec::new(),
+            pieces: VecDeque::new(),
+            outbox,
+            tuned_at: Time::ZERO,
+        }
     }
 
     pub fn stream(&self) -> &S {
@@ -78,7 +87,7 @@ impl<S: Read + Write> Link<S> {
         self.send_with(message, Bytes::new())
     }
 
-    /// The same for one whose last field takes the rest of the frame. `tail` is added to that without a copy.
+    /// Queues a message whose last field takes the rest of the frame. `tail` is added to that without a copy.
     pub fn send_with(&mut self, message: &impl Encode, tail: Bytes) -> Result<(), LinkError> {
         let version = self.version().ok_or(LinkError::NotGreeted)?;
         if self.unflushed_bytes() > MAX_BACKLOG_BYTES {

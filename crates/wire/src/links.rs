@@ -18,7 +18,7 @@ use tailcut_core::Time;
 use tailcut_core::protocol::Version;
 
 use crate::clock::{Timer, now};
-use crate::{Decode, Encode, Link, LinkError};
+use crate::{Decode, Encode, Link, LinkError, RESTART_BBR_EVERY, send_promptly};
 
 const TIMER: Token = Token(usize::MAX);
 const WAKER: Token = Token(usize::MAX - 1);
@@ -58,7 +58,7 @@ pub struct Links<M, S = TcpStream> {
     bytes_received: u64,
 }
 
-impl<M: Decode, S: Read + Write + AsRawFd> Links<M, S> {
+impl<M: Decode, S: Read + Write + AsFd> Links<M, S> {
     pub fn new() -> io::Result<Self> {
         let poll = Poll::new()?;
         let timer = Timer::new()?;
@@ -92,7 +92,7 @@ impl<M: Decode, S: Read + Write + AsRawFd> Links<M, S> {
     }
 
     pub fn insert(&mut self, id: u64, link: Link<S>) {
-        let source = &mut SourceFd(&link.stream().as_raw_fd());
+        let source = &mut SourceFd(&link.stream().as_fd().as_raw_fd());
         match self.poll.registry().register(source, Token(id as usize), BOTH_WAYS) {
             Ok(()) => {
                 self.links.insert(id, link);
@@ -138,6 +138,10 @@ impl<M: Decode, S: Read + Write + AsRawFd> Links<M, S> {
         for index in 0..self.unflushed.len() {
             let id = self.unflushed[index];
             let Some(link) = self.links.get_mut(&id) else { continue };
+            if self.checked_at - link.tuned_at >= RESTART_BBR_EVERY {
+                link.tuned_at = self.checked_at;
+                _ = send_promptly(link.stream());
+            }
             let (queued, flushed) = (link.unflushed_bytes(), link.flush());
             self.bytes_sent += (queued - link.unflushed_bytes()) as u64;
             if let Err(error) = flushed {
@@ -234,7 +238,7 @@ impl<M: Decode, S: Read + Write + AsRawFd> Links<M, S> {
             }
         }
         // Registering again makes epoll report what is left.
-        let source = &mut SourceFd(&link.stream().as_raw_fd());
+        let source = &mut SourceFd(&link.stream().as_fd().as_raw_fd());
         Ok(self.poll.registry().reregister(source, event.token(), BOTH_WAYS)?)
     }
 

@@ -8,7 +8,7 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 use tailcut_core::protocol::{
     Cores, DropReason, Job, JobId, Keep, Load, Opening, Passing, Priority, RanOn, Recheck,
-    RecheckId, Tag, ToFrontend, ToServer, Update, Version,
+    RecheckId, Sharing, Tag, ToFrontend, ToServer, Update, Version,
 };
 use tailcut_core::{Digest, Output, Role, Time};
 use tailcut_wire::{Decode, Encode, Link, LinkError};
@@ -92,6 +92,8 @@ fn request() -> impl Strategy<Value = Request> {
             cpu_only: id % 2 == 0,
             priority: Priority(id as u8),
             patience: heartbeat.unwrap_or_default(),
+            width: sent_at as u8,
+            borrows_at: extra.then(|| Time::from_nanos(id)),
             heartbeat,
             quiet: heartbeat.unwrap_or_default() / 2,
             tenant: 9,
@@ -124,7 +126,12 @@ fn reply() -> impl Strategy<Value = Reply> {
                 output,
                 queued,
                 ran,
-                ran_on
+                ran_on,
+                sharing: Sharing {
+                    widest: job.0 as u8,
+                    more_lanes: (job.0 >> 8) as u16,
+                    saved_percent: (job.0 >> 24) as u16
+                }
             }
         ),
         (job(), prop::sample::select(vec![Busy, Cancelled, NotServing, Failed]))

@@ -35,10 +35,26 @@ fn megabyte(id: u64) -> Request {
         heartbeat: None,
         quiet: Duration::ZERO,
         cpu_only: false,
+        width: 1,
+        borrows_at: None,
         tenant: 0,
         priority: Default::default(),
         keep: None,
     })
+}
+
+#[test]
+fn a_link_takes_bbr_in_place_of_reno_where_it_may() {
+    use rustix::net::sockopt::{set_tcp_congestion, tcp_congestion};
+
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let socket = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+    let expected = if set_tcp_congestion(&socket, "bbr").is_ok() { "bbr" } else { "reno" };
+    set_tcp_congestion(&socket, "reno").unwrap();
+    for _ in 0..2 {
+        prepare_socket(&socket).unwrap();
+        assert_eq!(tcp_congestion(&socket).unwrap(), expected);
+    }
 }
 
 #[test]

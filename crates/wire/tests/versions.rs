@@ -5,8 +5,8 @@ use std::io::{self, Read, Write};
 
 use bytes::Bytes;
 use tailcut_core::protocol::{
-    Class, Dispute, DropReason, JobId, RanOn, Recheck, RecheckId, Tag, ToFrontend, ToServer,
-    Update, Version,
+    Class, Dispute, DropReason, JobId, RanOn, Recheck, RecheckId, Sharing, Tag, ToFrontend,
+    ToServer, Update, Version,
 };
 use tailcut_core::{Digest, Fingerprint, Output, Role, SizeId};
 use tailcut_wire::{Decode, Encode, Link, LinkError};
@@ -67,6 +67,7 @@ fn requests_keep_their_version_6_bytes() {
     assert_eq!((job.heartbeat.unwrap().as_nanos(), &job.input[..]), (4, &[8, 9][..]));
     assert_eq!(old::<Request>(CANCEL), ToServer::Cancel(JobId(7)));
     assert_eq!((job.keep.unwrap().owner, job.cpu_only), (6, true));
+    assert_eq!((job.width, job.borrows_at), (1, None));
     assert_eq!((job.quiet.as_nanos(), job.tenant, job.priority.0), (7, 0, 9));
 }
 
@@ -113,8 +114,16 @@ fn a_backends_failure_is_a_dropped_job_in_version_6() {
     let [lost, faulty] = ["04", "06"].map(|it| hex(&format!("LOAD  05 0700000000000000 {it}")));
     let (job, ran_on, (queued, ran)) = (JobId(7), RanOn::CpuAfterFailure, Default::default());
     let mut bytes = Vec::new();
-    reply(Update::Done { job, bundle: BUNDLE, output: output(), queued, ran, ran_on })
-        .encode(Version::V6, &mut bytes);
+    reply(Update::Done {
+        job,
+        bundle: BUNDLE,
+        output: output(),
+        queued,
+        ran,
+        ran_on,
+        sharing: Sharing::NONE,
+    })
+    .encode(Version::V6, &mut bytes);
     assert_eq!(bytes, lost);
     let dropped = reply(Update::Dropped { job, why: DropReason::BackendFailed });
     assert_eq!(Reply::decode(Version::V6, &faulty).unwrap(), dropped);

@@ -10,8 +10,10 @@ use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
+use tailcut_bundle::answers::stripes;
 use tailcut_bundle::{Bundle, Manifest, Size, demo_dir};
 use tailcut_core::Role;
+use tailcut_objects::Local;
 use tailcut_photo::Dataset;
 use tailcut_runtime::{Runtime, timing};
 use tailcut_workload::{Stream, Workload};
@@ -57,7 +59,7 @@ impl BundleArgs {
 
 /// The median time of one query on this machine, over about a second, while so many run at once.
 pub fn inference_time(bundle: &Bundle, at_once: usize) -> Result<Times> {
-    let input = vec![1; bundle.input_bytes(Role::Model)];
+    let input = stripes(bundle, Role::Model, 3);
     let mut runtimes = (0..at_once).map(|_| timing::load(bundle)).collect::<Result<Vec<_>, _>>()?;
     let end = Instant::now() + Duration::from_secs(1);
     let cpu_time = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
@@ -104,6 +106,8 @@ impl Images {
         are_photos: bool,
         workload: &Workload,
     ) -> Result<Self> {
+        let copy = data.map(|it| Local::photos(it, Dataset::reads)).transpose()?;
+        let data = copy.as_deref();
         let (names, each) = if are_photos {
             let hint = "photos were asked for\nhint: pass a folder of them as `--data`";
             photos(bundle, data.context(hint)?)?.into_iter().unzip()
@@ -174,7 +178,7 @@ pub fn tensors(bundle: &Bundle, data: Option<&Path>, seed: u64) -> Result<Vec<By
         return Ok((0..SYNTHETIC_IMAGES.min(most)).map(draw).collect());
     };
     let dataset = Dataset::open(dir, bundle)?;
-    let chosen = shuffled(&dataset).take(most);
+    let chosen = dataset.shuffled(MAX_IMAGES).take(most);
     chosen.map(|index| dataset.input(index).map(tensor)).collect::<Result<_, _>>()
 }
 
@@ -183,7 +187,7 @@ fn photos(bundle: &Bundle, dir: &Path) -> Result<Vec<(String, Bytes)>> {
     let dataset = Dataset::open(dir, bundle)?;
     // The checker holds each one's pixels too.
     let (pixels, mut photos, mut bytes) = (bundle.manifest().input.size().values(), Vec::new(), 0);
-    for index in shuffled(&dataset) {
+    for index in dataset.shuffled(MAX_IMAGES) {
         let path = dataset.path(index).with_context(|| {
             format!(
                 "`{}` holds IDX files\nhint: with `--photos`, pass a folder of JPEG or PNG files",
@@ -205,12 +209,6 @@ fn photos(bundle: &Bundle, dir: &Path) -> Result<Vec<(String, Bytes)>> {
     }
     ensure!(!photos.is_empty(), "none of the photos in `{}` can be read", dir.display());
     Ok(photos)
-}
-
-/// A folder of photos is sorted by class, and the popular images should not all be of the first.
-fn shuffled(dataset: &Dataset) -> impl Iterator<Item = usize> {
-    let mut rng = Pcg64Mcg::seed_from_u64(0);
-    rand::seq::index::sample(&mut rng, dataset.len(), dataset.len().min(MAX_IMAGES)).into_iter()
 }
 
 /// Patches of random colour. Pure noise would look the same to a model in every image.

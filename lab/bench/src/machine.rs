@@ -20,6 +20,8 @@ pub fn run_before_the_fleet() {
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Ticks {
     idle: u64,
+    /// In system calls and interrupts, which is mostly the network.
+    kernel: u64,
     /// Those in which a virtual machine wanted to run, and its host ran something else.
     stolen: u64,
     all: u64,
@@ -31,9 +33,12 @@ impl Ticks {
         let stat = fs::read_to_string("/proc/stat").unwrap_or_default();
         let fields = stat.split_whitespace().skip(1).take(8);
         match fields.filter_map(|field| field.parse().ok()).collect::<Vec<u64>>()[..] {
-            ref all @ [_, _, _, idle, waiting, _, _, stolen] => {
-                Self { idle: idle + waiting, stolen, all: all.iter().sum() }
-            }
+            ref all @ [_, _, system, idle, waiting, hard, soft, stolen] => Self {
+                idle: idle + waiting,
+                kernel: system + hard + soft,
+                stolen,
+                all: all.iter().sum(),
+            },
             _ => Self::default(),
         }
     }
@@ -41,6 +46,7 @@ impl Ticks {
     pub fn since(self, earlier: Self) -> Self {
         Self {
             idle: self.idle.saturating_sub(earlier.idle),
+            kernel: self.kernel.saturating_sub(earlier.kernel),
             stolen: self.stolen.saturating_sub(earlier.stolen),
             all: self.all.saturating_sub(earlier.all),
         }
@@ -48,6 +54,15 @@ impl Ticks {
 
     pub fn busy(self) -> f64 {
         self.all.saturating_sub(self.idle) as f64 / self.all.max(1) as f64
+    }
+
+    pub fn in_kernel(self) -> f64 {
+        self.kernel as f64 / self.all.max(1) as f64
+    }
+
+    /// The time of all cores together.
+    pub fn seconds(self) -> f64 {
+        self.all as f64 / rustix::param::clock_ticks_per_second() as f64
     }
 
     pub fn stolen(self) -> f64 {

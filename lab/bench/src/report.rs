@@ -68,6 +68,10 @@ pub struct Host {
     /// Shares of all its cores' measured time.
     pub busy: f64,
     pub stolen: f64,
+    pub in_kernel: f64,
+    /// What its servers, frontends and proxies used, in their own code and in the kernel.
+    pub in_nodes: f64,
+    pub core_seconds: f64,
     /// The queries that its clients sent.
     #[serde(flatten)]
     pub counts: Counts,
@@ -75,11 +79,16 @@ pub struct Host {
 
 impl Host {
     fn new(record: &Record, workload: &Workload, tally: &Tally) -> Self {
+        let Usage { frontend_cpu, server_cpu, proxy_cpu, .. } = record.usage;
+        let core_seconds = record.machine.seconds();
         Self {
             parts: record.parts.iter().map(ToString::to_string).collect(),
             ready_s: record.startup.as_secs_f64(),
             busy: record.machine.busy(),
             stolen: record.machine.stolen(),
+            in_kernel: record.machine.in_kernel(),
+            in_nodes: (frontend_cpu + server_cpu + proxy_cpu).as_secs_f64() / core_seconds,
+            core_seconds,
             counts: tally.of_frontends(share(
                 &record.parts,
                 Kind::of_clients(record.client),

@@ -85,6 +85,7 @@ fn play(
         images,
         frontends: system.frontends(),
         first_frontend: homes.start,
+        trace_every: setup.trace_every,
         progress: Progress::default(),
     };
     let out_of_sockets =

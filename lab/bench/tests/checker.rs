@@ -368,3 +368,18 @@ fn the_parts_of_a_run_are_checked_as_one() {
     assert!(check(&[clients.clone(), clients.clone()], &BUNDLES).is_err());
     assert!(check(&[clients, Record { seed: 7, ..frontends }], &BUNDLES).is_err());
 }
+
+#[test]
+fn a_group_is_not_judged_if_no_record_holds_its_queries() {
+    let violations = |parts: &[&str]| {
+        let frontends = Record {
+            client: tailcut_workload::Client::Tailcut,
+            parts: parts.iter().map(|part| part.parse().unwrap()).collect(),
+            logs: Vec::new(),
+            ..Run::sound().record()
+        };
+        check(&[frontends], &BUNDLES).unwrap().violations.kinds()
+    };
+    assert_eq!(violations(&["frontends:0/1"]), []);
+    assert_eq!(violations(&["frontends:0/1", "clients:0/1"]), [Violation::CrossGroup]);
+}

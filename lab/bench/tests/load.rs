@@ -57,6 +57,7 @@ fn violations_of_a_frontend_that_sends(reply: String) -> Vec<Violation> {
         images: &images,
         frontends,
         first_frontend: 0,
+        trace_every: None,
         progress: Progress::default(),
     };
     let log = load.players(&[0]).unwrap().remove(0).play(Instant::now()).unwrap();

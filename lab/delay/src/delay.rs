@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use rand::SeedableRng;
 use rand_pcg::Pcg64Mcg;
 use tailcut_core::{Role, Time};
@@ -99,9 +99,14 @@ impl Delay {
             crowding: 0.0,
             slow_share: 0.0,
             slow_factor: 1.0,
+            serial_share: None,
             batches,
         });
         service.validate().context("the `--inject-` flag of this key is out of range")?;
+        ensure!(
+            service.serial_share.is_none() || service.median_ms == 0.0,
+            "no lanes can share an injected delay, so only `tailcut sim` plays `service.serial_share`"
+        );
         let work_log = args.work_log.as_ref().map(|path| {
             WorkLog::open(path).with_context(|| {
                 format!("cannot open `{}`; pass a writable file to `--work-log`", path.display())

@@ -12,8 +12,8 @@ use tailcut_workload::{Client, Job, Service, Workload, WorkloadArgs, share, tabl
 use crate::faults::playable;
 use crate::{Machines, Settings, simulate};
 
-/// A bundle measures no spread, and a real model's time is never the same twice.
-const ASSUMED_SIGMA: f64 = 0.1;
+/// A bundle measures no spread, and on virtual machines a real model's was 0.18 to 0.31 (journal 4001).
+pub(crate) const ASSUMED_SIGMA: f64 = 0.25;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -36,9 +36,9 @@ pub struct Scenario {
     workload: WorkloadArgs,
     /// How long the real model takes on a busy server's core, where `service.median_ms` is 0 [default: what the bundle measured].
     #[arg(long, value_name = "MS", value_parser = milliseconds)]
-    model_ms: Option<Duration>,
+    pub model_ms: Option<Duration>,
     #[command(flatten)]
-    assumptions: Assumptions,
+    pub assumptions: Assumptions,
 }
 
 /// What a workload leaves open.
@@ -78,6 +78,14 @@ impl Scenario {
         Ok(self.assumptions.bundle()?.manifest().int8_time().unwrap_or(Manifest::USUAL_INT8_TIME))
     }
 
+    /// Whether the workload leaves the model's time to a bundle that does not give it.
+    pub fn lacks_model_ms(&self) -> anyhow::Result<bool> {
+        let measured = self.assumptions.bundle()?.manifest().measured.model_ms;
+        Ok(self.workload.load()?.0.has_real_model()
+            && self.model_ms.is_none()
+            && measured.is_none())
+    }
+
     pub fn load(&self, policy: Policy) -> anyhow::Result<(Workload, Settings)> {
         let mut workload = playable(self.workload.load()?.0)?;
         let bundle = self.assumptions.bundle()?;
@@ -104,7 +112,7 @@ fn take_measured_times(
     let given_ms = given.map(|it| it.as_secs_f64() * 1e3);
     let median_ms = given_ms.or(bundle.manifest().measured.model_ms).context(
         "`service.median_ms` is 0, which leaves the time to the real model, and the bundle does not say what that is\n\
-         hint: pass a `--bundle` from this release's `tailcut train`, or `--model-ms MS`",
+         hint: pass `--model-ms MS`, with the time that `tailcut plan --bundle DIR --rate 100` measures",
     )?;
     let sigma = if service.sigma > 0.0 { service.sigma } else { ASSUMED_SIGMA };
     if given.is_none() {
@@ -113,10 +121,7 @@ fn take_measured_times(
         );
     }
     *service = Service { median_ms, sigma, parity_cost: None, fixed_share: 0.0, ..*service };
-    settings.on_cores = true;
-    for (size, job) in &mut settings.sizes {
-        *job = Job::Parity { size: 1.0, measured_cost: size.time.into() };
-    }
+    settings.use_cores();
     Ok(())
 }
 
@@ -125,7 +130,7 @@ impl Assumptions {
         Ok(self.settings_for(&self.bundle()?, policy))
     }
 
-    fn bundle(&self) -> anyhow::Result<Bundle> {
+    pub fn bundle(&self) -> anyhow::Result<Bundle> {
         Ok(match &self.bundle {
             Some(dir) => Bundle::open(dir)?,
             None => Bundle::open(demo_dir()?.join("bundles/1"))?,

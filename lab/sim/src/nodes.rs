@@ -9,9 +9,9 @@ use tailcut_core::frontend::{Claim, Frontend, LinkId, Suspect};
 use tailcut_core::protocol::Tag;
 use tailcut_core::server::Server;
 use tailcut_core::{PeerClock, Time};
-use tailcut_workload::{Job, ModelClock};
+use tailcut_workload::{Job, ModelClock, Progress};
 
-use crate::events::{Event, Receipt, Request, Symbolic};
+use crate::events::{Event, Outcome, Receipt, Request, Symbolic};
 use crate::symbols::{Symbol, SymbolCode};
 
 /// Clients leave a frontend that has been silent for this long, as they do in `tailcut bench`.
@@ -125,8 +125,8 @@ pub struct Running {
     /// What it was counted as, if it began while we measured.
     pub counted: Option<Job>,
     pub number: u64,
-    /// On the model's clock.
-    pub due: Duration,
+    pub progress: Progress,
+    pub result: Outcome,
 }
 
 pub struct Proxy {

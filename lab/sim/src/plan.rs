@@ -16,10 +16,10 @@ const SEEDS: u64 = 3;
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
-    scenario: Scenario,
+    pub scenario: Scenario,
     /// The share of queries that may miss the deadline.
-    #[arg(long, value_name = "SHARE", default_value_t = 0.001)]
-    missed: f64,
+    #[arg(long, value_name = "SHARE", default_value_t = 0.001, value_parser = missed_share)]
+    pub missed: f64,
     /// The policies to compare [default: all].
     #[arg(long, value_delimiter = ',')]
     policy: Vec<Policy>,
@@ -31,7 +31,11 @@ pub struct Args {
     // Gives output that a program can parse. Off, as people read the usual form more easily: use it
     // in scripts. Nothing was measured, and it has no journal entry.
     #[arg(long)]
-    json: bool,
+    pub json: bool,
+}
+
+fn missed_share(text: &str) -> Result<f64, &'static str> {
+    text.parse().ok().filter(|it| (0.0..1.0).contains(it)).ok_or("it is a share: 0.001 means 0.1%")
 }
 
 /// What one policy needs. If twice the workload's `servers` will not do, this is its showing there.
@@ -102,12 +106,16 @@ pub fn on_servers(workload: &Workload, settings: &Settings, servers: usize) -> V
     (0..SEEDS).into_par_iter().map(run).collect()
 }
 
-/// Bisects on the number of servers, taking it that more never hurt.
-pub fn fewest_servers(workload: &Workload, settings: &Settings, target: f64) -> Need {
-    let try_with = |servers: usize| {
+impl Need {
+    pub(crate) fn on(
+        servers: usize,
+        workload: &Workload,
+        settings: &Settings,
+        target: f64,
+    ) -> Self {
         let runs = on_servers(workload, settings, servers);
         let missed = runs.iter().map(|run| run.missed).fold(0.0, f64::max);
-        Need {
+        Self {
             policy: settings.policy.name(),
             meets_target: missed <= target,
             servers: runs[0].servers,
@@ -115,13 +123,20 @@ pub fn fewest_servers(workload: &Workload, settings: &Settings, target: f64) -> 
             good: runs.iter().map(|run| run.good).fold(1.0, f64::min),
             cost: runs.iter().map(|run| run.cost).fold(0.0, f64::max),
         }
-    };
+    }
+}
 
-    let (mut too_few, mut enough) = (0_usize, 2 * workload.fleet.servers);
-    let mut best = try_with(enough);
+/// Up to twice the workload's own.
+pub fn fewest_servers(workload: &Workload, settings: &Settings, target: f64) -> Need {
+    bisect(0, 2 * workload.fleet.servers, |servers| Need::on(servers, workload, settings, target))
+}
+
+/// It takes it that more servers never hurt.
+pub(crate) fn bisect(mut too_few: usize, mut enough: usize, on: impl Fn(usize) -> Need) -> Need {
+    let mut best = on(enough);
     while best.meets_target && too_few + 1 < enough {
         let servers = too_few.midpoint(enough);
-        match try_with(servers) {
+        match on(servers) {
             trial if trial.meets_target => (best, enough) = (trial, servers),
             _ => too_few = servers,
         }
@@ -130,11 +145,20 @@ pub fn fewest_servers(workload: &Workload, settings: &Settings, target: f64) -> 
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    ensure!((0.0..1.0).contains(&args.missed), "`--missed` is a share: 0.001 means 0.1%");
     let int8_time = args.int8_time.map_or_else(|| args.scenario.int8_time(), Ok)?;
     ensure!(int8_time > 0.0, "`--int8-time` is a share: 0.5 means half of the time");
     let (workload, settings) = args.scenario.load(Policy::default())?;
-    let policies = if args.policy.is_empty() { Policy::ALL.to_vec() } else { args.policy };
+    let can_run =
+        |it: &Policy| !(settings.sizes.is_empty() && matches!(it, Policy::Coded | Policy::Parm));
+    ensure!(
+        args.policy.iter().all(can_run),
+        "`coded` and `parm` need a parity model, and the bundle has none\n\
+         hint: leave out `--policy`"
+    );
+    let mut policies = args.policy;
+    if policies.is_empty() {
+        policies.extend(Policy::ALL.into_iter().filter(can_run));
+    }
     let plan = |policy| {
         let need = fewest_servers(&workload, &Settings { policy, ..settings.clone() }, args.missed);
         eprintln!("simulated `{policy}`");
@@ -193,7 +217,7 @@ fn advice(hedge: &Need, others: &[Need], int8_time: f64) -> String {
     } else {
         format!(
             "{premise}, plain hedging needs only {servers} servers. That is all you need, with no \
-             parity model,\nif int8 is accurate enough: `tailcut train --serve int8` measures both."
+             parity model,\nif int8 is accurate enough: `tailcut tune` measures both."
         )
     }
 }

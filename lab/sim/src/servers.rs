@@ -5,7 +5,7 @@ use std::time::Duration;
 use tailcut_core::protocol::{DropReason, RanOn, ToServer};
 use tailcut_core::server::{self, Action, PeerId, Server};
 use tailcut_core::{Role, Time};
-use tailcut_workload::{Job, Node};
+use tailcut_workload::{Job, Node, Progress};
 
 use crate::events::{Event, Outcome, Packet};
 use crate::nodes::Running;
@@ -27,6 +27,8 @@ impl World<'_> {
         let server = if service.batches { Server::with_batches } else { Server::new };
         let has_backend = self.settings.poison.is_some_and(|it| it.harm.needs_a_backend());
         let server = server(service.lanes).on_cores(self.settings.on_cores);
+        let server =
+            if service.serial_share.is_some() { server.sharing(|_, _| true) } else { server };
         node.core = Some(server.behind_backend(has_backend));
         node.lanes = (0..service.lanes).map(|_| None).collect();
     }
@@ -48,6 +50,7 @@ impl World<'_> {
                     self.transmit(peer.0 as usize, Packet::ToFrontend(message));
                 }
                 Action::Stop { lane } => self.stop_inference(index, lane),
+                Action::Resize { lane, lanes } => self.resize_inference(index, lane, lanes),
                 Action::Start { lane, bundle, role, input } => {
                     let job = match role {
                         Role::Model => Job::Query,
@@ -92,11 +95,15 @@ impl World<'_> {
             time
         };
         let node = &mut self.servers[server];
-        let due = node.clock.read(self.now - Time::ZERO) + time;
+        let progress = Progress::on_one_lane(node.clock.read(self.now - Time::ZERO) + time);
         for Started { lane, job, result, .. } in batch.drain(..) {
             node.started += 1;
-            node.lanes[lane] =
-                Some(Running { counted: is_measuring.then_some(job), number: node.started, due });
+            node.lanes[lane] = Some(Running {
+                counted: is_measuring.then_some(job),
+                number: node.started,
+                progress,
+                result: result.clone(),
+            });
             self.agenda
                 .add(self.now + time, Event::Finished { server, lane, job: node.started, result });
         }
@@ -111,13 +118,14 @@ impl World<'_> {
     ) -> Option<Node> {
         let node = &mut self.servers[server];
         let running = node.lanes[lane].as_ref().filter(|running| running.number == job)?;
-        match node.clock.when(running.due).map(|due| Time::ZERO + due) {
+        match node.clock.when(running.progress.due).map(|due| Time::ZERO + due) {
             None => node.stalled.push(Event::Finished { server, lane, job, result }),
             Some(due) if due > self.now => {
                 self.agenda.add(due, Event::Finished { server, lane, job, result })
             }
             Some(_) => {
-                node.lanes[lane] = None;
+                let saved = node.lanes[lane].take()?.progress.saved();
+                self.tell_server(server, server::Event::Helped { lane, saved });
                 let (result, ran_on) = result;
                 return self.tell_server(server, server::Event::Finished { lane, result, ran_on });
             }
@@ -146,10 +154,11 @@ impl World<'_> {
 
     fn stop_inference(&mut self, server: usize, lane: usize) {
         let node = &mut self.servers[server];
-        if let Some(Running { counted: Some(job), due, .. }) = node.lanes[lane].take() {
-            self.counters
-                .spent
-                .cut_short(job, due.saturating_sub(node.clock.read(self.now - Time::ZERO)));
+        if let Some(Running { counted: Some(job), progress, .. }) = node.lanes[lane].take() {
+            self.counters.spent.cut_short(
+                job,
+                progress.due.saturating_sub(node.clock.read(self.now - Time::ZERO)),
+            );
         }
         let (result, ran_on) = (Err(DropReason::Cancelled), RanOn::Usual);
         self.tell_server(server, server::Event::Finished { lane, result, ran_on });

@@ -34,6 +34,16 @@ pub struct Settings {
     pub machines: Machines,
 }
 
+impl Settings {
+    /// Has each job take a core for the time that was measured for it.
+    pub(crate) fn use_cores(&mut self) {
+        self.on_cores = true;
+        for (size, job) in &mut self.sizes {
+            *job = Job::Parity { size: 1.0, measured_cost: size.time.into() };
+        }
+    }
+}
+
 /// What only real machines suffer from.
 #[derive(Clone, Debug, Default)]
 pub struct Machines {

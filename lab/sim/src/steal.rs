@@ -14,21 +14,27 @@ use crate::world::World;
 const MEDIAN_BURST_S: f64 = 0.002;
 const SIGMA: f64 = 1.0;
 
-impl World<'_> {
-    /// Draws how long a thread runs, and how long it then waits for its core.
-    fn run_and_wait(&mut self, node: Node) -> Option<[Duration; 2]> {
-        let kept = (1.0 - self.settings.machines.stolen) * (1.0 - self.condition(node).starved);
-        let share = Some(1.0 - kept).filter(|&it| it > 0.0)?;
+/// Draws how long a thread runs, and how long it then waits for its core.
+fn run_and_wait(share: f64, rng: &mut impl Rng) -> Option<[Duration; 2]> {
+    (share > 0.0).then(|| {
         let mean_run = (SIGMA * SIGMA / 2.0).exp() * (1.0 - share) / share;
-        let run = mean_run * self.rng.sample::<f64, _>(Exp1);
-        let wait = (SIGMA * self.rng.sample::<f64, _>(StandardNormal)).exp();
-        Some([run, wait].map(|it| Duration::from_secs_f64((it * MEDIAN_BURST_S).min(1e6))))
+        let run = mean_run * rng.sample::<f64, _>(Exp1);
+        let wait = (SIGMA * rng.sample::<f64, _>(StandardNormal)).exp();
+        [run, wait].map(|it| Duration::from_secs_f64((it * MEDIAN_BURST_S).min(1e6)))
+    })
+}
+
+impl World<'_> {
+    fn share_stolen(&mut self, node: Node) -> f64 {
+        1.0 - (1.0 - self.settings.machines.stolen) * (1.0 - self.condition(node).starved)
     }
 
     /// How long a lane waits for its core in so much `work`.
     pub fn stolen_from(&mut self, node: Node, mut work: Duration) -> Duration {
-        let mut stolen = Duration::ZERO;
-        while let Some([run, wait]) = self.run_and_wait(node).filter(|[run, _]| *run < work) {
+        let (share, mut stolen) = (self.share_stolen(node), Duration::ZERO);
+        while let Some([run, wait]) =
+            run_and_wait(share, &mut self.rng).filter(|[run, _]| *run < work)
+        {
             (work, stolen) = (work - run, stolen + wait);
         }
         stolen
@@ -38,7 +44,7 @@ impl World<'_> {
     pub fn plan_theft(&mut self, node: Node) {
         let planned_until = self.condition(node).theft_ends;
         if self.now >= planned_until
-            && let Some([run, wait]) = self.run_and_wait(node)
+            && let Some([run, wait]) = run_and_wait(self.share_stolen(node), &mut self.pauses_rng)
         {
             self.condition(node).theft_ends = self.now + run + wait;
             self.agenda.add(self.now + run, Event::Steal(node));

@@ -62,6 +62,8 @@ pub struct World<'a> {
     pub now: Time,
     pub agenda: Agenda<Event>,
     pub rng: Pcg64Mcg,
+    /// Apart, so that two policies with one seed meet the same pauses.
+    pub pauses_rng: Pcg64Mcg,
     pub ring: Arc<Ring>,
     pub codes: Vec<Arc<SymbolCode>>,
     pub clients: Clients,
@@ -94,6 +96,7 @@ impl<'a> World<'a> {
             now: Time::ZERO,
             agenda: Agenda::new(),
             rng: Pcg64Mcg::seed_from_u64(workload.seed),
+            pauses_rng: Pcg64Mcg::seed_from_u64(!workload.seed),
             ring: Arc::new(
                 Ring::new((0..servers).map(info).collect(), names.collect()).with_zones(zones),
             ),

@@ -186,6 +186,15 @@ fn the_promises_hold_on_servers_that_stop_jobs_and_report_every_change() {
 }
 
 #[test]
+fn the_promises_hold_when_lanes_share_jobs() {
+    (FIRST_WITH_OTHER_HARDWARE..FIRST_WITH_OTHER_HARDWARE + 40).into_par_iter().for_each(|seed| {
+        let (text, settings) = scenario(seed);
+        let text = text.replace("sigma = 0.1,", "sigma = 0.1, serial_share = 0.1,");
+        assert_eq!(complaint(&text, &Settings { on_cores: true, ..settings }), None, "seed {seed}");
+    });
+}
+
+#[test]
 fn a_seed_always_gives_the_same_run() {
     for client in [Client::Stock, Client::Tailcut] {
         (0..8).into_par_iter().for_each(|seed| assert_eq!(play(seed, client), play(seed, client)));
@@ -214,7 +223,7 @@ fn copies_cost_nothing_as_the_load_rises_on_servers_that_slow_as_they_fill() {
 }
 
 #[test]
-fn nor_does_auto_long_after_that() {
+fn auto_costs_nothing_long_after_the_load_has_risen_on_servers_that_slow_as_they_fill() {
     assert_no_worse_than_plain(7_700_675, Policy::Auto, 17..27);
 }
 

@@ -10,7 +10,8 @@ use crate::{Workload, WorkloadError};
 #[group(skip)]
 pub struct WorkloadArgs {
     /// A workload file, such as workloads/slice.toml. workloads/README.md has the format.
-    workload: PathBuf,
+    #[arg(required = true)]
+    workload: Option<PathBuf>,
     /// Replaces the workload's seed.
     #[arg(long)]
     seed: Option<u64>,
@@ -23,7 +24,8 @@ pub struct WorkloadArgs {
 impl WorkloadArgs {
     /// Also returns the file with the `--set` keys in it, for whoever keeps it with a run's record.
     pub fn load(&self) -> Result<(Workload, String), WorkloadError> {
-        let (mut workload, text) = Workload::load_with(&self.workload, &self.set)?;
+        let path = self.workload.clone().unwrap_or_default();
+        let (mut workload, text) = Workload::load_with(path, &self.set)?;
         workload.seed = self.seed.unwrap_or(workload.seed);
         Ok((workload, text))
     }

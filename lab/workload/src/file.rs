@@ -270,7 +270,7 @@ impl Workload {
             || self.faults.iter().any(|it| matches!(it.kind, FaultKind::Link | FaultKind::Vanish))
     }
 
-    /// The same, with the first zone lost as measuring starts. No other has more nodes.
+    /// This workload, with the first zone lost as measuring starts. No other has more nodes.
     pub fn losing_a_zone(&self) -> Self {
         let loss = "kind = 'kill'\ntarget = 'zone'\nzone = 0\nat_s = 0";
         let mut workload = self.clone();
@@ -300,7 +300,7 @@ impl Fleet {
         self.grown_by(self.spare)
     }
 
-    /// The same, if the share of spares were `spare`.
+    /// Servers and spares together, if the share of spares were `spare`.
     pub fn grown_by(&self, spare: f64) -> usize {
         // Without the nudge, 10% of 50 would round up to 6.
         self.servers + (self.servers as f64 * spare - 1e-9).ceil() as usize

@@ -11,6 +11,7 @@ mod arrivals;
 mod client;
 mod file;
 mod histogram;
+mod node;
 mod schedule;
 mod service;
 mod summary;
@@ -26,8 +27,9 @@ pub use file::{
     WorkloadError,
 };
 pub use histogram::Histogram;
-pub use schedule::{Change, FaultEvent, Node};
-pub use service::{Job, ModelClock, Service, Spent};
+pub use node::Node;
+pub use schedule::{Change, FaultEvent};
+pub use service::{Job, ModelClock, Progress, Service, Spent};
 pub use summary::{Counts, Row, StreamSummary, Summary, table};
 pub use tally::{Attempt, Ending, Tally};
 pub use work_log::WorkLog;

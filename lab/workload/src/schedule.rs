@@ -1,31 +1,13 @@
 //! Expands a workload's faults into what happens to which node, and when.
 
 use std::collections::BTreeMap;
-use std::fmt;
 use std::time::Duration;
 
 use rand::Rng;
 use rand_distr::{Exp1, LogNormal};
 use serde::{Deserialize, Serialize};
 
-use crate::{Count, Fault, FaultKind, Target, Thief, Workload};
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub enum Node {
-    Server(usize),
-    Frontend(usize),
-    Control(usize),
-}
-
-impl fmt::Display for Node {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::Server(index) => write!(f, "server-{index}"),
-            Self::Frontend(index) => write!(f, "frontend-{index}"),
-            Self::Control(index) => write!(f, "control-{index}"),
-        }
-    }
-}
+use crate::{Count, Fault, FaultKind, Node, Target, Thief, Workload};
 
 /// A change in one node's state. Overlapping faults are already merged, so a player keeps no
 /// counts: each pair alternates, and a dead node is never paused, resumed or slowed.

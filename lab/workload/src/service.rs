@@ -23,6 +23,9 @@ pub struct Service {
     pub slow_share: f64,
     #[serde(default = "one")]
     pub slow_factor: f64,
+    /// `None` if a job cannot be shared among lanes.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub serial_share: Option<f64>,
     // Plays an accelerator, which runs one batch at a time. Off, as a CPU's lanes are independent.
     // Set it to plan for such a device. It changes what is measured, and gains no speed (journals
     // 064 and 074).
@@ -82,6 +85,37 @@ impl Service {
         let scale = self.fixed_share + (1.0 - self.fixed_share) * size;
         let ms = self.median_ms * luck * weight * scale * crowd * slowdown;
         Duration::from_nanos((ms * 1e6) as u64)
+    }
+
+    /// A job's time on one lane, over its time on so many.
+    pub fn speedup(&self, lanes: u8) -> f64 {
+        let serial = self.serial_share.unwrap_or(1.0);
+        1.0 / (serial + (1.0 - serial) / f64::from(lanes))
+    }
+}
+
+/// When a job will end, on the [`ModelClock`]. Lanes may join and leave it until then.
+#[derive(Clone, Copy, Debug)]
+pub struct Progress {
+    pub due: Duration,
+    due_on_one_lane: Duration,
+    speedup: f64,
+}
+
+impl Progress {
+    pub fn on_one_lane(due: Duration) -> Self {
+        Self { due, due_on_one_lane: due, speedup: 1.0 }
+    }
+
+    /// Returns the time that is then left.
+    pub fn set_speedup(&mut self, speedup: f64, now: Duration) -> Duration {
+        let left = self.due.saturating_sub(now).mul_f64(self.speedup / speedup);
+        (self.due, self.speedup) = (self.due.min(now) + left, speedup);
+        left
+    }
+
+    pub fn saved(&self) -> Duration {
+        self.due_on_one_lane.saturating_sub(self.due)
     }
 }
 

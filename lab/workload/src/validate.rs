@@ -80,6 +80,7 @@ impl Service {
         within("service.parity_cost", self.parity_cost.unwrap_or(1.0), FACTOR)?;
         within("service.fixed_share", self.fixed_share, SHARE)?;
         within("service.crowding", self.crowding, SHARE)?;
+        within("service.serial_share", self.serial_share.unwrap_or(1.0), SHARE)?;
         within("service.slow_share", self.slow_share, SHARE)?;
         within("service.slow_factor", self.slow_factor, FACTOR)
     }

@@ -1,16 +1,27 @@
 """The client for asyncio."""
 
 import asyncio
+import math
 import ssl
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from time import monotonic
 from typing import Any, overload
 
 import numpy as np
 
 from .connection import Response
-from .messages import A, Inquiry, Request, check_parameters, decode, model_path, tensors
-from .outcomes import Album, Answer, BadRequest, Classified, Embedded, Refused, Results
+from .messages import (
+    A,
+    Inquiry,
+    Request,
+    check_parameters,
+    deadline_in,
+    decode,
+    model_path,
+    tensors,
+)
+from .outcomes import Album, Answer, BadRequest, Classified, Embedded, Failure, Refused, Results
 from .owner import Owner
 from .photos import Photo, Photos, Upload, album, file_of, outcome
 from .proxy import Proxy
@@ -22,6 +33,9 @@ LONGEST_DEADLINE_S = 60
 # A model's advice may change with its version, so it is asked for again after this long.
 ADVICE_LASTS_S = 10
 ADVICE_DEADLINE_S = 2
+# The model's deadline is asked for again after this long. Until it is known, it is the usual one.
+DEADLINE_LASTS_S = 2
+USUAL_DEADLINE_S = 0.06
 
 
 class AsyncClient:
@@ -30,7 +44,7 @@ class AsyncClient:
     `frontends` are `[https://]HOST:PORT`, and every address of a name counts as a frontend.
     `input` is the name of the model's input tensor. `patience` is the share of `deadline` for which
     a frontend may leave a ping unanswered before its queries move; None sends no pings.
-    `deadline` is 0.06 seconds by default.
+    `deadline` is by default the model's, as `tailcut configure` sets it, or else the frontends'.
     `tls` is for a private authority, and `token` for frontends with `--tokens`.
     """
 
@@ -48,12 +62,14 @@ class AsyncClient:
         if patience is not None and not 0 < patience < 1:
             raise ValueError(f"patience is {patience}; pass a share of the deadline, or None")
         self._has_deadline = deadline is not None
-        deadline = 0.06 if deadline is None else deadline
+        deadline = USUAL_DEADLINE_S if deadline is None else deadline
         self.model, self.input, self.deadline = model, input, check_deadline(deadline)
         self._token = token.strip() if token else None
         names = [frontends] if isinstance(frontends, str) else list(frontends)
         self._proxy = Proxy(names, tls, patience)
         self._advice: dict[str, tuple[float, Advice | None]] = {}
+        self._asking: asyncio.Task[None] | None = None
+        self._ask_again_at = 0.0
         self._calls = 0
         self._no_calls = asyncio.Event()
         self._is_open = False
@@ -65,6 +81,8 @@ class AsyncClient:
         self._owner.check()
         await self._proxy.open()
         self._is_open = True
+        if not self._has_deadline:
+            await self._ask_for_deadline()
         return self
 
     async def __aexit__(self, *_: object) -> None:
@@ -72,6 +90,8 @@ class AsyncClient:
         if not self._owner.is_this_process:
             return
         self._is_open = False
+        if self._asking:
+            self._asking.cancel()
         while self._calls:
             await self._no_calls.wait()
         await self._proxy.close()
@@ -161,6 +181,14 @@ class AsyncClient:
             self._advice[path] = monotonic() + ADVICE_LASTS_S, advice
         return advice
 
+    async def _ask_for_deadline(self) -> None:
+        """A frontend of an earlier release does not say it, and a model may not be deployed yet."""
+        self._ask_again_at = give_up_at = monotonic() + DEADLINE_LASTS_S
+        with suppress(Failure):
+            inquiry = Inquiry(model_path(self.model, None), self._token)
+            said = await self._call(inquiry, deadline_in, give_up_at)
+            self.deadline = said or USUAL_DEADLINE_S
+
     async def _upload(
         self,
         route: str,
@@ -203,6 +231,10 @@ class AsyncClient:
         if not self._is_open:
             raise RuntimeError("the client is closed; call it inside `async with`")
         self._owner.check()
+        if not self._has_deadline and self._ask_again_at < monotonic():
+            # No call waits for this.
+            self._ask_again_at = math.inf
+            self._asking = asyncio.create_task(self._ask_for_deadline())
         usual = LONGEST_DEADLINE_S if parameters.get("priority") == "background" else self.deadline
         deadline = usual if deadline is None else check_deadline(deadline)
         return (since or monotonic()) + deadline - TIMER_SLACK_S

@@ -125,6 +125,12 @@ def decode(response: Response, read: Callable[[Response, str], A]) -> A:
         raise Refused("unavailable", f"unavailable: {problem}") from None
 
 
+def deadline_in(response: Response, _frontend: str) -> float | None:
+    """In seconds, from a model's metadata."""
+    ms = json.loads(response.body).get("properties", {}).get("default_deadline_ms")
+    return None if ms is None else float(ms) / 1000
+
+
 def tensors(response: Response, frontend: str) -> Answer:
     length = int(response.headers[JSON_LENGTH])
     description = json.loads(response.body[:length])

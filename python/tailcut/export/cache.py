@@ -3,6 +3,8 @@
 import hashlib
 import os
 import tempfile
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 from . import CannotExport
@@ -11,6 +13,10 @@ WEIGHTS = "model*.safetensors"
 PROCESSORS = ["preprocessor_config.json", "processor_config.json"]
 FILES = ["config.json", *PROCESSORS, "model.safetensors.index.json", WEIGHTS]
 """All that is read of a model. None of them can hold code, as a pickle of weights can."""
+
+TOKENIZER = ["tokenizer_config.json", "tokenizer.json", "special_tokens_map.json"]
+TOKENIZER += ["added_tokens.json", "vocab.json", "merges.txt", "spiece.model", "tokenizer.model"]
+"""Read only for a model that takes any labels. These hold no code either."""
 
 MODEL = "model.onnx"
 
@@ -24,30 +30,46 @@ def exported(source: Path) -> Path:
             "it has no model.safetensors, and weights in other forms can run code as they load",
             "save it with safetensors, or export it to ONNX and pass that file",
         )
-    files = sorted(file for pattern in FILES for file in source.glob(pattern))
+    files = files_of(source)
     cache = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "tailcut/exports"
-    kept = cache / _digest(files)
+    kept = cache / digest(files)
     if not kept.exists():
-        cache.mkdir(parents=True, exist_ok=True)
-        with tempfile.TemporaryDirectory(dir=cache) as scratch:
-            _export(files, Path(scratch), kept)
+        print(f"note: exporting it to `{kept}`, which is done only once", flush=True)
+        # PyTorch takes seconds to import, and a model in the cache does not need it.
+        from .libraries import export
+
+        with drafted(kept) as draft, linked(files) as folder:
+            export(folder, draft / MODEL)
+            if digest(files) != kept.name:
+                problem = "its files changed while it was exported"
+                raise CannotExport(problem, "run the command again")
     return kept / MODEL
 
 
-def _export(files: list[Path], scratch: Path, kept: Path) -> None:
-    print(f"note: exporting it to `{kept}`, which is done only once", flush=True)
-    # PyTorch takes seconds to import, and a model in the cache does not need it.
-    from .libraries import export
+def files_of(source: Path, patterns: list[str] = FILES) -> list[Path]:
+    return sorted(file for pattern in patterns for file in source.glob(pattern))
 
-    # The libraries see only these files, so nothing else in the folder can change what they load.
-    source, draft = scratch / "source", scratch / "draft"
-    source.mkdir()
-    draft.mkdir()
-    for file in files:
-        (source / file.name).symlink_to(file.resolve())
-    export(source, draft / MODEL)
-    if _digest(files) != kept.name:
-        raise CannotExport("its files changed while it was exported", "run the command again")
+
+@contextmanager
+def linked(files: list[Path]) -> Iterator[Path]:
+    """A folder of only these files, so that nothing else can change what a library loads."""
+    with tempfile.TemporaryDirectory() as folder:
+        for file in files:
+            Path(folder, file.name).symlink_to(file.resolve())
+        yield Path(folder)
+
+
+@contextmanager
+def drafted(kept: Path) -> Iterator[Path]:
+    """A folder to fill, which then becomes `kept` all at once."""
+    kept.parent.mkdir(parents=True, exist_ok=True)
+    with tempfile.TemporaryDirectory(dir=kept.parent) as scratch:
+        (draft := Path(scratch, "draft")).mkdir()
+        yield draft
+        _keep(draft, kept)
+
+
+def _keep(draft: Path, kept: Path) -> None:
     for file in draft.iterdir():
         with file.open("rb") as written:
             os.fsync(written)
@@ -59,7 +81,7 @@ def _export(files: list[Path], scratch: Path, kept: Path) -> None:
             raise
 
 
-def _digest(files: list[Path]) -> str:
+def digest(files: list[Path]) -> str:
     whole = hashlib.sha256()
     for file in files:
         with file.open("rb") as content:

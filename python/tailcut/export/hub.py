@@ -20,13 +20,13 @@ SCHEME = "hf://"
 LONGEST_WAIT_S = 24 * 24 * 3600
 
 
-def download(address: str) -> Path:
+def download(address: str, patterns: list[str] = FILES) -> Path:
     """The folder in Hugging Face's own cache for `hf://OWNER/NAME[@REVISION]`."""
     name, _, revision = address.removeprefix(SCHEME).rstrip("/").partition("@")
     for timeout in ("HF_HUB_ETAG_TIMEOUT", "HF_HUB_DOWNLOAD_TIMEOUT"):
         setattr(constants, timeout, min(getattr(constants, timeout), LONGEST_WAIT_S))
     try:
-        folder, source = _find(name, revision or "main")
+        folder, source = _find(name, revision or "main", patterns)
     except Exception as error:
         raise CannotExport(
             f"it cannot be downloaded: {_with_cause(error)}",
@@ -43,7 +43,7 @@ def _with_cause(error: Exception) -> str:
     return str(error.__cause__ if is_vague else error).strip()
 
 
-def _find(name: str, revision: str) -> tuple[Path, str]:
+def _find(name: str, revision: str, patterns: list[str]) -> tuple[Path, str]:
     """A commit's folder, and who says that the revision means it."""
     if constants.HF_HUB_OFFLINE:
         return _cached(name, revision), "from the cache, since offline mode is set"
@@ -58,7 +58,7 @@ def _find(name: str, revision: str) -> tuple[Path, str]:
     if not info.sha or "config.json" not in listed:
         raise OSError("the hub lists no commit of it with a config.json")
     # The weights come last, so a download that breaks off never looks like a whole model.
-    for file in (file for pattern in FILES for file in listed if fnmatchcase(file, pattern)):
+    for file in (file for pattern in patterns for file in listed if fnmatchcase(file, pattern)):
         folder = Path(hf_hub_download(name, file, revision=info.sha)).parent
         if folder.name != info.sha:
             raise OSError(f"the hub sent {file} of commit {folder.name}, and not of {info.sha}")

@@ -2,9 +2,12 @@
 
 import json
 import logging
+import os
 import shutil
 import warnings
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -47,17 +50,12 @@ class OneOutput(torch.nn.Module):
 def export(source: Path, file: Path) -> None:
     warnings.simplefilter("ignore")
     logging.getLogger("torch.onnx").setLevel(logging.ERROR)
-    try:
+    with _explained():
         config = json.loads((source / "config.json").read_bytes())
         # A timm model that transformers has wrapped has both fields.
         is_timm = "architecture" in config and not config.get("architectures")
         loaded = (_from_timm if is_timm else _from_transformers)(source, config)
         _write(loaded, file)
-    except CannotExport:
-        raise
-    except Exception as error:
-        problem = str(error).strip().partition("\n")[0]
-        raise CannotExport(f"its library fails with {type(error).__name__}: {problem}") from None
     file.with_name("config.json").write_text(json.dumps(loaded.config, indent=2))
     for name in PROCESSORS:
         if (source / name).exists():
@@ -99,6 +97,25 @@ def _from_transformers(source: Path, config: Config) -> Loaded:
     if not is_classifier and not architecture.endswith(("Model", "VisionModelWithProjection")):
         raise CannotExport(f"{architecture} gives neither an image's classes nor its embedding")
 
+    model = _load(source, architecture)
+    processor = transformers.AutoImageProcessor.from_pretrained(source, trust_remote_code=False)
+    shape = processor(Image.new("RGB", (64, 64)), return_tensors="pt").pixel_values.shape[1:]
+    if architecture.endswith("WithProjection"):
+        return Loaded(model, shape, config, "embedding", lambda x: x.image_embeds)
+    if not is_classifier:
+        # CLIP and its like give the embedding that a text's is compared with.
+        method = "get_image_features" if hasattr(model, "get_text_features") else "__call__"
+        return Loaded(
+            model, shape, config, "embedding", lambda x: x.pooler_output.flatten(1), method
+        )
+    if model.config.problem_type == "multi_label_classification":
+        return Loaded(model, shape, config, "tags", lambda x: x.logits.sigmoid())
+    return Loaded(model, shape, config, "logits", lambda x: x.logits)
+
+
+def _load(source: Path, architecture: str) -> Any:
+    import transformers
+
     transformers.logging.disable_progress_bar()
     model, report = getattr(transformers, architecture).from_pretrained(
         source,
@@ -113,19 +130,43 @@ def _from_transformers(source: Path, config: Config) -> Loaded:
         raise CannotExport(
             f"its weights lack `{missing[0]}`, which would be random", "save the whole model again"
         )
-    processor = transformers.AutoImageProcessor.from_pretrained(source, trust_remote_code=False)
-    shape = processor(Image.new("RGB", (64, 64)), return_tensors="pt").pixel_values.shape[1:]
-    if architecture.endswith("WithProjection"):
-        return Loaded(model, shape, config, "embedding", lambda x: x.image_embeds)
-    if not is_classifier:
-        # CLIP and its like give the embedding that a text's is compared with.
-        method = "get_image_features" if hasattr(model, "get_text_features") else "__call__"
-        return Loaded(
-            model, shape, config, "embedding", lambda x: x.pooler_output.flatten(1), method
-        )
-    if model.config.problem_type == "multi_label_classification":
-        return Loaded(model, shape, config, "tags", lambda x: x.logits.sigmoid())
-    return Loaded(model, shape, config, "logits", lambda x: x.logits)
+    return model
+
+
+def text_rows(source: Path, texts: list[str]) -> Iterator[np.ndarray]:
+    """For a model that has been exported: each text's weights for an image's embedding of length 1,
+    and then its bias. Each text is read alone, so that none depends on the others, and on one
+    core, since threads that share a text wait for each other on a busy machine (journal 4641)."""
+    import transformers
+
+    transformers.logging.set_verbosity_error()
+    torch.set_num_threads(1)
+    with _explained(), ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
+        model = _load(source, json.loads((source / "config.json").read_bytes())["architectures"][0])
+        tokenizer = transformers.AutoTokenizer.from_pretrained(source, trust_remote_code=False)
+        # SigLIP was trained on padded texts, and reads its last place.
+        padding = "max_length" if "siglip" in model.config.model_type else False
+        longest = model.config.text_config.max_position_embeddings
+        bias = getattr(model, "logit_bias", torch.zeros(1)).reshape(1)
+
+        @torch.inference_mode()
+        def read(tokens: Any) -> np.ndarray:
+            [row] = model.get_text_features(**tokens).pooler_output
+            return torch.cat([row / row.norm() * model.logit_scale.exp(), bias]).numpy()
+
+        options = {"max_length": longest, "truncation": True, "return_tensors": "pt"}
+        yield from pool.map(read, [tokenizer(text, padding=padding, **options) for text in texts])
+
+
+@contextmanager
+def _explained() -> Iterator[None]:
+    try:
+        yield
+    except CannotExport:
+        raise
+    except Exception as error:
+        problem = str(error).strip().partition("\n")[0]
+        raise CannotExport(f"its library fails with {type(error).__name__}: {problem}") from None
 
 
 def _write(loaded: Loaded, file: Path) -> None:

@@ -12,6 +12,7 @@ import onnxruntime as ort
 from onnx import helper
 
 from . import bundle, executable
+from .graphs import attributes
 from .model import Feed, Model, open_session
 
 Run = tuple[ort.InferenceSession, Feed]
@@ -21,7 +22,9 @@ def trace(model: onnx.ModelProto, feed: Feed) -> dict[str, tuple[int, ...]]:
     """The shape of every tensor, by running the model."""
     traced = onnx.ModelProto()
     traced.CopyFrom(model)
-    names = [name for node in model.graph.node for name in node.output if name]
+    # NumPy has no bf16.
+    nodes = (x for x in model.graph.node if attributes(x).get("to") != onnx.TensorProto.BFLOAT16)
+    names = [name for node in nodes for name in node.output if name]
     del traced.graph.output[:]
     traced.graph.output.extend(onnx.ValueInfoProto(name=name) for name in names)
     values = open_session(traced.SerializeToString(), optimise=False).run(names, feed)
@@ -70,7 +73,7 @@ class Stopwatch:
 
     def __init__(self, model: Model):
         self._timed, (_, self._on_kernels) = model, on_a_server([model], seconds=0.1)
-        self._model = open_session(model.bytes), model.sample_feed()
+        self._model = open_session(model.runnable), model.sample_feed()
         self._nothing = _nothing()
         self.model_seconds = self._on_kernels[0]["seconds"] if self._on_kernels else 0.0
         """As of the last measurement."""

@@ -17,35 +17,45 @@ from .errors import Unusable
 Fields = dict[str, Any]
 
 
-def find_model(model: str | Path) -> tuple[Path, str | None]:
+def find_model(
+    model: str | Path, labels: Path | None = None, prompt: str | None = None
+) -> tuple[Path, str | None]:
     """Its ONNX file. For a model on the hub or in a folder, also the name that it has there."""
-    found = json.loads(_run("find-model", "--", model))
+    found = json.loads(
+        _run("find-model", *words({"labels": labels, "prompt": prompt}), "--", model)
+    )
     return (Path(found["file"]), found["name"]) if found else (Path(model), None)
+
+
+def read_manifest(bundle: Path) -> Fields:
+    """With every default filled in. It fails for a damaged bundle."""
+    manifest: Fields = json.loads(_run("read-manifest", bundle.absolute()))
+    return manifest
 
 
 def read_model(path: Path, output: str | None, form: str | None) -> tuple[bytes, list[str]]:
     """The model as one file, with ports that a bundle can have, and notes for the user."""
-    said = _run("read-model", *_words({"output": output, "form": form}), path.absolute())
+    said = _run("read-model", *words({"output": output, "form": form}), path.absolute())
     notes, _, content = said.partition(b"\n")
     return content, json.loads(notes)
 
 
 def read_input(model: Path, port: Fields, flags: Fields) -> tuple[Fields, int, list[str]]:
     """The manifest's `input` and `format`, and notes for the user."""
-    words = _words(flags | {"port": json.dumps(port)})
-    return tuple(json.loads(_run("read-input", *words, model.absolute())))
+    given = words(flags | {"port": json.dumps(port)})
+    return tuple(json.loads(_run("read-input", *given, model.absolute())))
 
 
 def read_outputs(path: Path, model: bytes, spec: Fields, flags: Fields) -> tuple[Fields, list[str]]:
     """The model's `scores`, its `others` and any `doubt` about them, and notes for the user."""
-    words = _words(flags | {"input": json.dumps(spec)})
-    return tuple(json.loads(_run("read-outputs", *words, path.absolute(), input=model)))
+    given = words(flags | {"input": json.dumps(spec)})
+    return tuple(json.loads(_run("read-outputs", *given, path.absolute(), input=model)))
 
 
 def read_labels(model: Path, classes: int, file: Path | None, flags: Fields) -> list[str] | None:
     """The names in `file`, or else those in the model's configuration."""
-    words = _words(flags | {"classes": classes, "labels": file})
-    names: list[str] | None = json.loads(_run("read-labels", *words, model.absolute()))
+    given = words(flags | {"classes": classes, "labels": file})
+    names: list[str] | None = json.loads(_run("read-labels", *given, model.absolute()))
     return names
 
 
@@ -70,7 +80,7 @@ def time_bundles(folders: Sequence[Path], seconds: float) -> tuple[list[str | No
     return tuple(json.loads(_run("time-bundles", str(round(1000 * seconds)), *folders)))
 
 
-def _words(flags: Fields) -> Iterator[str]:
+def words(flags: Fields) -> Iterator[str]:
     for name, value in flags.items():
         flag, separator = f"--{name.replace('_', '-')}", "x" if name == "size" else ","
         if value is True:
@@ -80,7 +90,11 @@ def _words(flags: Fields) -> Iterator[str]:
 
 
 def _run(step: str, *arguments: str | Path, input: bytes = b"") -> bytes:
-    command = [os.environ.get("TAILCUT") or program(), "train", step, *arguments]
+    return run("train", step, *arguments, input=input)
+
+
+def run(*arguments: str | Path, input: bytes = b"") -> bytes:
+    command = [os.environ.get("TAILCUT") or program(), *arguments]
     environment = os.environ | {"TAILCUT_LOG_FORMAT": "text"}
     # In a session of its own, it is spared the Ctrl-C after which training saves its work.
     done = subprocess.run(
@@ -90,5 +104,5 @@ def _run(step: str, *arguments: str | Path, input: bytes = b"") -> bytes:
         said = done.stderr.decode(errors="replace").strip().removeprefix("error: ")
         problem, _, hint = said.split("\n\n")[0].partition("\nhint: ")
         problem = problem or f"`{command[0]}` ended with status {done.returncode}"
-        raise Unusable(problem, hint or "see `tailcut train --help`")
+        raise Unusable(problem, hint or f"see `tailcut {arguments[0]} --help`")
     return done.stdout

@@ -13,6 +13,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
+from .copies import is_url
 from .errors import Unusable
 
 MANIFEST_FILE = "manifest.json"
@@ -27,6 +28,8 @@ CHECKPOINT_KEYS = (b"plan", b"spent", b"batches", b"learner", b"settings", b"pre
 
 def check_free(out: Path) -> None:
     """Refuses a folder that holds anything but an unfinished run."""
+    if is_url(out):
+        raise Unusable("a bundle is not written to S3", "pass `--out` a folder, and then deploy it")
     if os.path.lexists(out / MANIFEST_FILE):
         raise Unusable(
             f"`{out}` already holds a bundle, and a bundle never changes",

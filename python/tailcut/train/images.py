@@ -12,6 +12,8 @@ from pathlib import Path
 import numpy as np
 from PIL import Image
 
+from .console import say
+from .copies import local
 from .errors import Unusable
 from .executable import read_photos
 
@@ -31,8 +33,9 @@ def shared(shape: tuple[int, ...], dtype: type) -> np.ndarray:
 class Images:
     """Images of one shape, as UINT8 [C, H, W], with their classes if the data set gives them."""
 
-    def __init__(self, folder: Path, shape: tuple[int, int, int], spec: dict | None = None):
+    def __init__(self, folder: str | Path, shape: tuple[int, int, int], spec: dict | None = None):
         """`spec` is a manifest's `input`. Without it, photos are squeezed."""
+        folder = local(folder, "photos", owner=self)
         if not folder.is_dir():
             raise Unusable(f"`{folder}` is not a folder", "pass a folder of images or IDX files")
         self.folder, self.shape, self._spec = folder, shape, spec or {}
@@ -47,6 +50,10 @@ class Images:
 
     def __len__(self) -> int:
         return len(self._sources)
+
+    @property
+    def is_idx(self) -> bool:
+        return isinstance(self._sources, np.ndarray)
 
     def _open_idx(self) -> np.ndarray:
         images = next(self.folder.glob("train-images*idx3-ubyte*"), None)
@@ -110,6 +117,11 @@ class Images:
                     self._cache[index] = image
                     self._is_cached[index] = True
         return pixels[found], indices[found]
+
+    def warn_of_unreadable(self) -> None:
+        if self.unreadable:
+            count, first = len(self.unreadable), min(self.unreadable)
+            say(f"warning: skipped {count} images that cannot be read, such as `{first}`")
 
     def _decode(self, indices: np.ndarray) -> list[np.ndarray | None]:
         sources = [self._sources[index] for index in indices]

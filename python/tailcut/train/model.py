@@ -49,7 +49,7 @@ class Model:
         self.path, self._input_flags = path, input_flags
         try:
             self.bytes, port_notes = executable.read_model(path, output, form)
-            self.session = open_session(self.bytes, gpu=True)
+            self.runnable, self.session = self.bytes, open_session(self.bytes, gpu=True)
         except Exception as error:
             raise Unusable(
                 f"cannot load `{path}`: {error}",
@@ -74,20 +74,26 @@ class Model:
             f"in {colour}, {gives}"
         )
 
-    def replaced_by(self, content: bytes) -> "Model":
-        """Another file with the same input and outputs."""
+    def replaced_by(self, content: bytes, imitation: bytes | None = None) -> "Model":
+        """Another file with the same input and outputs. If only tailcut's kernels run it in a fair
+        time, this process runs an `imitation`."""
         other = copy.copy(self)
-        other.bytes, other.session = content, open_session(content)
+        other.bytes, other.runnable = content, imitation or content
+        other.session = open_session(other.runnable)
         return other
 
     def take_as_classifier(self) -> None:
         self.form = Form("logits")
         self.outputs = replace(self.outputs, form=self.form)
 
+    def has_one_vector(self) -> bool:
+        others = self.outputs.others
+        return len(others) == 1 and others[0]["name"] in self._sample_scores()
+
     def with_embedding_as_scores(self) -> "Model":
         """A model that gives only an embedding, as if that were logits: a row of plain numbers."""
         others = self.outputs.others
-        if len(others) > 1 or others[0]["name"] not in (samples := self._sample_scores()):
+        if not self.has_one_vector():
             names = ", ".join(f"`{x['name']}` {x['datatype']} {x['shape']}" for x in others)
             raise Unusable(
                 f"`--serve int8` keeps one output of FP32 [N, width], and the model gives {names}",
@@ -95,7 +101,7 @@ class Model:
             )
         other = copy.copy(self)
         other.output_name, other.form = others[0]["name"], Form("logits")
-        other.classes = samples[other.output_name].shape[1]
+        other.classes = self._sample_scores()[other.output_name].shape[1]
         return other
 
     def read_labels(self, given: Sequence[str] | str | Path | None) -> list[str] | None:

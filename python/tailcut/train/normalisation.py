@@ -1,11 +1,14 @@
 """Notices a wrong `--mean` or `--std`, which unlabelled photos would otherwise never show."""
 
 import copy
+from typing import TYPE_CHECKING
 
 import numpy as np
 
-from .job import Job
 from .model import Model
+
+if TYPE_CHECKING:
+    from .subject import Subject
 
 COMMON = [
     ([127.5], [127.5]),
@@ -19,26 +22,26 @@ CLEARLY = 0.02
 """The least gain in sureness, and share of labels changed, that is worth a warning."""
 
 
-def check(job: Job) -> str | None:
+def check(subject: "Subject") -> str | None:
     """A warning, if another common normalisation makes the model clearly surer."""
-    model, pixels = job.model, job.held_out.pixels[:PHOTOS]
+    model, pixels = subject.model, subject.held_out.pixels[:PHOTOS]
     if model.datatype != "FP32" or model.form.is_tags:
         return None
-    first, _ = _sureness(job, model, pixels[:FIRST_PHOTOS])
+    first, _ = _sureness(subject, model, pixels[:FIRST_PHOTOS])
     rivals = []
     for mean, std in COMMON:
         other = copy.copy(model)
         other.mean, other.std = mean, std
         if len(mean) <= model.channels:
-            gain = _sureness(job, other, pixels[:FIRST_PHOTOS])[0] - first
+            gain = _sureness(subject, other, pixels[:FIRST_PHOTOS])[0] - first
             if gain.mean() + 2 * gain.std() / len(gain) ** 0.5 > CLEARLY:
                 rivals.append(other)
     if not rivals:
         return None
-    given, labels = _sureness(job, model, pixels)
+    given, labels = _sureness(subject, model, pixels)
     better = []
     for other in rivals:
-        sureness, other_labels = _sureness(job, other, pixels)
+        sureness, other_labels = _sureness(subject, other, pixels)
         gain = sureness - given
         is_clear = gain.mean() > max(CLEARLY, 3 * gain.std() / len(gain) ** 0.5)
         # A model that is given nonsense is often sure of one class for every photo.
@@ -56,11 +59,13 @@ def check(job: Job) -> str | None:
     )
 
 
-def _sureness(job: Job, model: Model, pixels: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+def _sureness(
+    subject: "Subject", model: Model, pixels: np.ndarray
+) -> tuple[np.ndarray, np.ndarray]:
     """For each photo, the probability of the label that the model gives it once it is moved a
     little; and that label. More contrast makes a model bolder, but not steadier."""
     shift = max(1, model.width // 32)
     moved = np.pad(pixels[..., shift:, shift:], [(0, 0), (0, 0), (0, shift), (0, shift)], "edge")
-    scores, again = (np.concatenate(job.map(model.run, x[:, None])) for x in (pixels, moved))
+    scores, again = (np.concatenate(subject.map(model.run, x[:, None])) for x in (pixels, moved))
     shares, labels = model.form.probabilities(np.nan_to_num(scores)), again.argmax(1)
     return shares[np.arange(len(labels)), labels], labels

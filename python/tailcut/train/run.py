@@ -1,9 +1,6 @@
 """A training run, start to finish: check, make candidates, measure them, write the best."""
 
-import os
-import re
 import time
-from collections.abc import Sequence
 from dataclasses import replace
 from importlib.util import find_spec
 from pathlib import Path
@@ -11,21 +8,20 @@ from pathlib import Path
 import numpy as np
 import onnx
 
-from . import bundle, executable, folder, normalisation, report
+from . import bundle, folder, report
 from .balance import Classes
 from .codes import CODES, GRIDS, Stacked
 from .console import say
 from .cost import Stopwatch, multiply_adds
-from .derived import FAITHFUL, Cannot, Derived, Served, in_int8
+from .derived import FAITHFUL, Cannot, Derived, Served
 from .derived.transformer import Quantised
-from .errors import Unusable
-from .held_out import Sample, hold_out, split
-from .images import Images
+from .errors import Unusable, check_positive
+from .flags import command
 from .job import Candidate, Job
-from .labels import first_misnamed
 from .measure import UNCOMMON_FLOOR, Measured, Rebuilt, measure
 from .model import Model
 from .report import ExactOnly, Report
+from .subject import PRECISIONS, WHICH_FORM, Subject
 from .timing import beside_deadline
 
 PARITY_COST = 1.2
@@ -39,15 +35,8 @@ MORE_HELD_OUT = 2.5
 MOST_ADDED = 1e30
 """Under a code that adds scores up, frontends take a larger one for a failure."""
 
-SERVE = ("original", "int8", "static-int8")
+SERVE = ("original", *PRECISIONS)
 WEIGHTS = ("best", "own", "new", "none")
-
-WHICH_FORM = "pass `--form logits` for one class a photo, or `--form tag-logits` for any tags"
-UNKNOWN_FORM = (
-    "warning: nothing shows whether the model is a classifier or a tagger, so its logits are "
-    "rebuilt as they are, which the code `parity` cannot do, and its labels have no "
-    f"probabilities\nhint: {WHICH_FORM}"
-)
 
 
 def train(
@@ -57,22 +46,8 @@ def train(
     *,
     code: str | None = None,
     k: int = 4,
-    mean: float | Sequence[float] | None = None,
-    std: float | Sequence[float] | None = None,
-    size: tuple[int, int] | None = None,
-    resize: str | None = None,
-    crop_share: float | None = None,
-    interpolation: str | None = None,
-    pad_colour: int | Sequence[int] | None = None,
-    reduce_to: int | None = None,
-    channels: str | None = None,
-    no_model_config: bool = False,
-    output: str | None = None,
-    form: str | None = None,
-    threshold: float | None = None,
     name: str | None = None,
     version: str = "1",
-    labels: Sequence[str] | str | Path | None = None,
     weights: str = "best",
     quantise: bool = True,
     serve: str = "original",
@@ -81,6 +56,7 @@ def train(
     steps: int = STEPS,
     threads: int | None = None,
     seed: int = 0,
+    **model_flags: object,
 ) -> Report | ExactOnly:
     """Trains a parity model for the ONNX classifier `model`, and writes a bundle to `out`.
 
@@ -88,47 +64,19 @@ def train(
     used raises `Unusable` before training starts. After an interruption, call it again to resume.
     """
     started, out, version = time.monotonic(), Path(out), str(version)
-    # Our own export has just the normalisation that its configuration states.
-    is_scale_known = str(model).startswith("hf://") and mean is None and std is None
-    model, own_name = executable.find_model(model)
-    name = name or own_name or re.sub(r"[^A-Za-z0-9_-]+", "-", model.stem)
-    threads = len(os.sched_getaffinity(0)) if threads is None else threads
     _check_settings(code, k, weights, serve, seed=seed, steps=steps)
-    _check_positive(threads=threads, parity_cost=parity_cost)
-    bundle.check_name("--name", name)
+    check_positive(parity_cost=parity_cost)
     bundle.check_name("--version", version)
-    if name == "stats":
-        raise Unusable("the protocol keeps /v2/models/stats for statistics", "pass `--name`")
     folder.check_free(out)
 
-    model = Model(
-        model,
-        output=output,
-        form=form,
-        threshold=threshold,
-        labels=labels,
-        mean=mean,
-        std=std,
-        size=size,
-        resize=resize,
-        crop_share=crop_share,
-        interpolation=interpolation,
-        pad_colour=pad_colour,
-        reduce_to=reduce_to,
-        channels=channels,
-        no_model_config=no_model_config,
-    )
+    subject = Subject(model, name, threads, **model_flags)
+    has_parity = weights != "none" and subject.has_scores
     if minutes is None:
-        minutes = MINUTES_WITHOUT_PARITY if weights == "none" or model.form is None else MINUTES
-    _check_positive(minutes=minutes)
-    for note in model.notes:
-        say(f"note: {note}")
-    if model.form is None:
-        if labels is not None or threshold is not None:
-            raise Unusable(
-                "`--labels` and `--threshold` are for class scores, and the model gives none",
-                "leave them out, or name its scores with `--output` and `--form`",
-            )
+        minutes = MINUTES if has_parity else MINUTES_WITHOUT_PARITY
+    check_positive(minutes=minutes)
+    if subject.has_scores:
+        _check_fit(subject.model, k)
+    else:
         for_parity = {
             "--code": code not in (None, "parity"),
             "--k": k != 4,
@@ -139,46 +87,61 @@ def train(
         }
         for flag in filter(for_parity.get, for_parity):
             say(f"warning: `{flag}` does nothing, since there will be no parity model")
-        served = None
-        if serve != "original":
-            model = model.with_embedding_as_scores()
-            images = Images(Path(data), model.image_shape, model.input)
-            kept, rest = split(images)
-            held_out = Sample(model, images, kept, threads, seconds=3 * minutes)
-            served = in_int8(model, images, held_out, rest, threads, seed, minutes, serve == "int8")
-        doubts = served.doubts() if served else []
-        return _without_parity(out, model, name, version, None, served, doubts)
+    if subject.has_scores or serve != "original":
+        subject.open_photos(data)
+        subject.hold_out(seconds=3 * minutes)
+    code = _choose_code(code, subject) if has_parity else None
+    served = None if serve == "original" else subject.served_in(serve, seed, minutes)
+
+    flags = {"data": data, "out": f"{out}-tuned", "name": name} | model_flags
+    tuning = command("tune", model, **flags)
+    if not has_parity:
+        return _without_parity(subject, served, out, version, tuning)
+    return with_parity(
+        subject,
+        served,
+        out,
+        version,
+        started=started,
+        minutes=minutes,
+        code=code,
+        k=k,
+        weights=weights,
+        quantise=quantise,
+        serve=serve,
+        parity_cost=parity_cost,
+        steps=steps,
+        seed=seed,
+        tuning=tuning,
+    )
+
+
+def with_parity(
+    subject: Subject,
+    served: Served | None,
+    out: Path,
+    version: str,
+    *,
+    started: float,
+    minutes: float,
+    code: str | None = None,
+    k: int = 4,
+    weights: str = "best",
+    quantise: bool = True,
+    serve: str = "original",
+    parity_cost: float = PARITY_COST,
+    steps: int = STEPS,
+    seed: int = 0,
+    tuning: str = "tailcut tune",
+) -> Report | ExactOnly:
+    """Makes the parity model and writes the bundle. `tuning` is the hint for a slow model."""
+    model, code = subject.model, _choose_code(code, subject)
     _check_fit(model, k)
-    labels = model.read_labels(labels)
-    images = Images(Path(data), model.image_shape, model.input)
-    images.match_folders(labels or [])
-    say(f"{model}; {len(images)} images")
-
-    held_out, training = hold_out(model, images, threads, seconds=3 * minutes)
-    if model.form.same_answer(held_out.exact, held_out.exact[0]).all():
-        say("warning: the model gives every image the same answer; check `--mean` and `--std`")
-    if code not in (None, "parity", "slots") and np.abs(held_out.exact).max() > MOST_ADDED:
-        raise Unusable(
-            f"the code `{code}` adds scores up, and the model gives some too large for that",
-            "leave out `--code`",
-        )
-    if model.form.may_be_tags and held_out.shows_classes():
-        model.take_as_classifier()
-    code = _choose_code(None if weights == "none" else code, model)
-    doubts = [UNKNOWN_FORM] if model.form.may_be_tags else []
-    if held_out.truth is not None and images.class_names:
-        could_name_them = labels is None and len(images.class_names) == model.classes
-        if misnamed := first_misnamed(model, images, threads):
-            held_out.truth = None
-            doubts += [_unnamed(misnamed)] if could_name_them else []
-        elif could_name_them:
-            labels = images.class_names
-
     settings = {
         "model": bundle.sha256(model.bytes),
         "preprocessing": [model.input, model.output_name],
         "form": model.form.spec(),
-        "data": images.fingerprint(),
+        "data": subject.images.fingerprint(),
         "code": code,
         "k": k,
         "quantise": quantise,
@@ -186,32 +149,23 @@ def train(
         "parity cost": parity_cost,
         "seed": seed,
     }
+    held_out = subject.held_out
     job = Job(
-        model=model,
+        model=served.model if served else model,
         code=CODES[code](k, model.classes, model.form),
-        images=images,
-        training=training,
-        held_out=held_out,
+        images=subject.images,
+        training=subject.training,
+        held_out=held_out.labelled_by(served.model, subject.map) if served else held_out,
         out=out,
         settings=settings,
         most_time=parity_cost,
         seed=seed,
         steps=steps,
-        threads=threads,
+        threads=subject.threads,
         started=started,
         minutes=minutes,
     )
-    if not is_scale_known and (doubt := normalisation.check(job)):
-        doubts.append(doubt)
-    served = None
-    if serve != "original":
-        served = in_int8(model, images, held_out, training, threads, seed, minutes, serve == "int8")
-        doubts += served.doubts()
-    if weights == "none":
-        return _without_parity(out, model, name, version, labels, served, doubts)
-    if served:
-        held_out = held_out.labelled_by(served.model, job.map)
-        job = replace(job, model=served.model, held_out=held_out)
+    doubts = subject.doubts + (served.doubts() if served else [])
     for doubt in doubts:
         say(doubt)
 
@@ -221,10 +175,16 @@ def train(
             contest.try_own_weights(model, quantise, served and served.encoder)
         if weights != "own":
             contest.try_new_weights()
-        return _conclude(contest, name, version, labels, doubts, served)
+        return _conclude(contest, subject.name, version, subject.labels, doubts, served, tuning)
 
 
-def _choose_code(wanted: str | None, model: Model) -> str:
+def _choose_code(wanted: str | None, subject: Subject) -> str:
+    model, largest = subject.model, np.abs(subject.held_out.exact).max()
+    if wanted not in (None, "parity", "slots") and largest > MOST_ADDED:
+        raise Unusable(
+            f"the code `{wanted}` adds scores up, and the model gives some too large for that",
+            "leave out `--code`",
+        )
     if not model.form.may_be_tags:
         return wanted or "parity"
     if wanted == "parity":
@@ -237,21 +197,16 @@ def _choose_code(wanted: str | None, model: Model) -> str:
 
 
 def _without_parity(
-    out: Path,
-    model: Model,
-    name: str,
-    version: str,
-    labels: list[str] | None,
-    served: Served | None,
-    doubts: list[str],
+    subject: Subject, served: Served | None, out: Path, version: str, tuning: str
 ) -> ExactOnly:
+    model, original = served.model if served else subject.model, served and served.spec()
     with folder.claimed(out):
-        model = served.model if served else model
         bundle.write_exact_only(
-            out, model, name, version, labels, original=served and served.spec()
+            out, model, subject.name, version, subject.labels, original=original
         )
-    timing = beside_deadline(name, 1e3 * Stopwatch(model).model_seconds, served and 1)
-    return ExactOnly(out, timing, [str(served), *doubts] if served else doubts)
+    timing = beside_deadline(1e3 * Stopwatch(model).model_seconds, tuning)
+    remarks = [str(served), *subject.doubts, *served.doubts()] if served else subject.doubts
+    return ExactOnly(out, timing, remarks)
 
 
 def _conclude(
@@ -261,10 +216,11 @@ def _conclude(
     labels: list[str] | None,
     doubts: list[str],
     served: Served | None,
+    tuning: str,
 ) -> Report | ExactOnly:
     """Says what is doubtful about the winner, and writes a bundle with it or without it."""
     job, winner = contest.job, contest.winner()
-    model, images = job.model, job.images
+    model = job.model
     if winner.full.size.is_last_resort and not winner.erasing:
         contest.notes.append("smaller tiles may erase rare classes, so a full group is sent whole")
     if winner.full.size.is_last_resort or not winner.is_in_time:
@@ -286,12 +242,9 @@ def _conclude(
             f"warning: no photo was found for {len(unseen)} of the classes, such as `{first}`, so "
             "any size that may erase them is left out\nhint: add some to `--data`"
         )
-    if images.unreadable:
-        count, first = len(images.unreadable), min(images.unreadable)
-        say(f"warning: skipped {count} images that cannot be read, such as `{first}`")
+    job.images.warn_of_unreadable()
 
-    int8_time = 1 if served else alone.time if contest.quantised_it and is_whole else None
-    timing = beside_deadline(name, 1e3 * contest.stopwatch.model_seconds, int8_time)
+    timing = beside_deadline(1e3 * contest.stopwatch.model_seconds, tuning)
 
     if winner.erasing:
         why = _erasure(winner.erasing, labels)
@@ -324,7 +277,7 @@ class _Contest:
             return
         self.quantised_it, is_small = derived.gains_by_int8, self.job.model.is_small
         # Int8 buys so many pixels that learning adds nothing, and tiny images suit a new network.
-        may_learn = not (derived.gains_by_int8 or derived.merges_tokens or is_small)
+        may_learn = not (derived.gains_by_int8 or is_small)
         will_learn = may_learn and self._can_train("fine-tuned")
         if not (will_learn or is_small):
             self._hold_out_more(but=derived.sample.indices)
@@ -379,14 +332,6 @@ def _outcome(entry: Measured) -> str:
     )
 
 
-def _unnamed(misnamed: str) -> str:
-    return (
-        f"warning: the classes get numbers and no names, since most photos in `{misnamed}` are not "
-        "of the class that has that folder's place in the alphabet\n"
-        "hint: pass `--labels`, with one name a line in the order of the model's scores"
-    )
-
-
 def _erasure(rebuilt: Rebuilt, labels: list[str] | None) -> str:
     counts = rebuilt.classes.counts
     usual = counts.argmax()
@@ -410,12 +355,6 @@ def _check_settings(code: str | None, k: int, weights: str, serve: str, **counts
     for flag, value in counts.items():
         if value < 0:
             raise Unusable(f"`--{flag}` is {value}", "pass 0 or more")
-
-
-def _check_positive(**values: float) -> None:
-    for flag, value in values.items():
-        if not value > 0:
-            raise Unusable(f"`--{flag.replace('_', '-')}` is {value}", "pass a number above 0")
 
 
 def _check_fit(model: Model, k: int) -> None:
@@ -442,7 +381,7 @@ def _finish(
     model, held_out, full, k = job.model, job.held_out, winner.full, job.code.k
     code = job.code.spec() | winner.spec()
     losers = [f"also tried {_outcome(entry)}" for entry in contest.entries if entry is not winner]
-    model_work = multiply_adds(onnx.load_from_string(model.bytes), model.sample_feed())
+    model_work = multiply_adds(onnx.load_from_string(model.runnable), model.sample_feed())
     result = Report(
         bundle=job.out,
         images=len(held_out),

@@ -30,11 +30,14 @@ pub enum Bound {
 
 impl KnownAnswers {
     /// Holds another recording to these. Outputs can hide a difference that another input would show,
-    /// as when they are labels, so what entered each step must be the same too.
+    /// as when they are labels, so what entered each step must be the same too. That is traced on the
+    /// runtime, which has no part in two models of one plan.
     pub fn check(&self, bundle: &Bundle, ours: &Self, bound: Bound) -> Result<()> {
         self.check_outputs(bundle, &ours.answers, bound)?;
         ensure!(
-            matches!(bound, Bound::Rough(_)) || self.trace.is_none_or(|it| ours.trace == Some(it)),
+            matches!(bound, Bound::Rough(_))
+                || self.plan.is_some() && self.plan == ours.plan
+                || self.trace.is_none_or(|it| ours.trace == Some(it)),
             "its model reaches the known answers on this machine by way of other bits, which other \
              inputs would show"
         );

@@ -28,12 +28,16 @@ pub struct KnownAnswers {
     /// The model would have saturated where they were recorded, had that not been prevented.
     #[prost(bool, tag = 7)]
     pub would_saturate: bool,
-    /// A hash of the model's sums of floats, if AVX2 and AVX-512 do each in the same order.
-    #[prost(fixed64, optional, tag = 8)]
-    pub plan: Option<u64>,
-    /// They were computed with the vectors that the fleet's servers shared, and so are its precedent.
+    /// They were computed as the processor that the fleet's servers shared.
     #[prost(bool, tag = 9)]
-    pub are_for_servers: bool,
+    pub have_their_processor: bool,
+    /// A hash of the model's arithmetic, if our own kernels run all of it. They then do so on any server
+    /// that has these as its own answers.
+    #[prost(fixed64, optional, tag = 10)]
+    pub plan: Option<u64>,
+    /// They were computed with the libraries of one of those servers.
+    #[prost(bool, tag = 11)]
+    pub have_their_libraries: bool,
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -97,7 +101,8 @@ impl KnownAnswers {
             trace: None,
             would_saturate: false,
             plan: None,
-            are_for_servers: false,
+            have_their_processor: false,
+            have_their_libraries: false,
         }
     }
 
@@ -118,6 +123,11 @@ impl KnownAnswers {
     /// Whether the model itself gave any output twice, so that servers can be held to it.
     pub fn cover_the_model(&self) -> bool {
         self.answers[..super::COUNT].iter().any(|it| it.has_output)
+    }
+
+    /// Whether they are the version's precedent.
+    pub fn are_for_servers(&self) -> bool {
+        self.have_their_processor && self.have_their_libraries
     }
 
     /// The one that they were computed as.

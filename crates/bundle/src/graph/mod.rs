@@ -56,6 +56,8 @@ pub struct Graph {
     pub is_opaque: bool,
     /// It computes in 8 or 16 bits, where two processors can differ by a whole step.
     pub rounds_coarsely: bool,
+    /// Some of its weights are in bf16.
+    pub has_bf16: bool,
     /// Some operator may turn the last bit of a float into a real difference, as rounding, a
     /// comparison or a sort does. Any operator that we do not know is taken for one.
     pub has_steps: bool,
@@ -79,7 +81,7 @@ impl Graph {
                 .iter()
                 .any(|it| node.operator.contains(it))
         };
-        let mut weights = model.graph.iter().flat_map(|graph| &graph.initializers);
+        let weights = || model.graph.iter().flat_map(|graph| &graph.initializers);
         let branches = |node: &&Node| node.attributes.iter().any(|it| it.graph.is_some());
         let is_opaque = |node: &&Node| {
             !matches!(&*node.domain, "" | "ai.onnx" | "com.microsoft") || branches(node)
@@ -99,8 +101,8 @@ impl Graph {
         let drops_out = nodes.iter().any(|node| node.operator == "Dropout" && draws(node));
         let is_convolution = |node: &&Node| node.operator.ends_with("Conv");
         let body = &nodes[..nodes.iter().rposition(is_convolution).map_or(0, |it| it + 1)];
-        let rounds_coarsely =
-            nodes.iter().any(is_quantised) || weights.any(|it| onnx::HALVES.contains(&it.element));
+        let rounds_coarsely = nodes.iter().any(is_quantised)
+            || weights().any(|it| onnx::HALVES.contains(&it.element));
         let is_smooth_in_floats = |node: &&Node| {
             let is_gate = ["HardSigmoid", "HardSwish", "Sigmoid"].contains(&&*node.operator);
             SMOOTH.contains(&&*node.operator) && !(is_gate && rounds_coarsely)
@@ -115,6 +117,7 @@ impl Graph {
             may_hang: nodes.iter().any(|node| is_opaque(node) || has_open_size(node)),
             is_opaque: nodes.iter().any(is_opaque),
             rounds_coarsely,
+            has_bf16: weights().any(|it| it.element == onnx::BFLOAT16),
             has_steps: rounds_coarsely
                 || nodes.iter().any(is_opaque)
                 || model.graph.as_ref().is_none_or(|it| !step_inputs(it).is_empty()),

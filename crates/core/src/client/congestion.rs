@@ -18,6 +18,7 @@ const CALM: Duration = Duration::from_secs(1);
 const SHORT_TRIP: f32 = 0.25;
 const LONG_TRIP: f32 = 0.75;
 const LEAST_JOBS: f32 = 4.0;
+const HARMLESS_GROWTH: f32 = 0.25;
 
 #[derive(Default)]
 pub struct Congestion {
@@ -29,6 +30,7 @@ pub struct Congestion {
 /// The jobs that have come back late in a row.
 struct Late {
     since: Time,
+    first_trip: Duration,
     count: u32,
     link: LinkId,
 }
@@ -56,11 +58,19 @@ impl Congestion {
             self.late = None;
             return;
         }
-        let late = self.late.get_or_insert(Late { since: now, count: 0, link });
+        // A pause leaves a queue too, but that begins with a silence, and then only shrinks.
+        self.late.take_if(|_| gap > trip / 2);
+        let late = self.late.get_or_insert(Late { since: now, first_trip: trip, count: 0, link });
         late.count += u32::from(std::mem::replace(&mut late.link, link) != link && gap >= BURST);
-        if late.count >= ENOUGH && now - late.since >= LASTING {
+        if late.count >= ENOUGH && now - late.since >= LASTING && trip >= late.first_trip {
             self.window = Some(Window { jobs: LEAST_JOBS, allowed, needed_at: now });
         }
+    }
+
+    /// A job has come back from a queue that did it no harm, and may be of others' making.
+    pub fn widen(&mut self, now: Time) {
+        (self.last_back, self.late) = (now, None);
+        self.window.iter_mut().for_each(|it| it.jobs += HARMLESS_GROWTH);
     }
 
     pub fn is_full(&self) -> bool {
@@ -99,6 +109,20 @@ mod tests {
     fn neither_a_pause_nor_one_slow_server_passes_for_a_full_network() {
         let is_full = |(servers, gap_us)| after_late_jobs(servers, gap_us).0.is_full();
         assert_eq!([(9, 50), (1, 5000), (9, 5000)].map(is_full), [false, false, true]);
+    }
+
+    #[test]
+    fn nor_do_pauses_whose_queues_take_long_to_drain() {
+        let (mut congestion, mut now, ms) =
+            (Congestion::default(), Time::ZERO, Duration::from_millis);
+        for pause in [60, 100, 80] {
+            now = now + ms(pause);
+            for job in 0..100 {
+                now = now + ms(2);
+                congestion.record(LinkId(job), [ms(8), ms(8), ms(pause - job / 2)], now);
+            }
+        }
+        assert!(!congestion.is_full());
     }
 
     #[test]

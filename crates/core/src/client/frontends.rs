@@ -10,6 +10,7 @@ use rand_pcg::Pcg32;
 use rustc_hash::FxSeededState;
 
 use super::in_transit::InTransit;
+use super::lateness::Lateness;
 use super::round_trip::RoundTrip;
 use super::{Action, CallId, FromClient, Payload};
 use crate::backoff::retry_after;
@@ -42,6 +43,8 @@ const LAG_BORNE: u32 = 3;
 /// Refusals put no more than one frontend in this many to rest. With more, the trouble is not
 /// theirs, and the others would only be overloaded too.
 const ONE_RESTING_IN: usize = 4;
+/// At most one in this many is avoided for having often been late, so that the others can take its calls.
+const ONE_LAGGING_IN: usize = 3;
 
 /// A frontend that is avoided tells us nothing, so what it said of its photos counts for only this long.
 const BACKLOG_LASTS: Duration = Duration::from_millis(50);
@@ -50,7 +53,7 @@ const BACKLOG_LASTS: Duration = Duration::from_millis(50);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Health {
     Good,
-    /// It replies much more slowly than most, as on a machine that is short of CPU.
+    /// It replies late much more often than most, as on a machine that is short of CPU.
     Lagging,
     Resting,
     /// It answers pings, but drains, has no model yet, or is no longer listed.
@@ -86,6 +89,9 @@ pub struct Frontend {
     pub received_at: Time,
     pub point: Point,
     pub is_remote: bool,
+    lateness: Lateness,
+    /// A round trip that takes longer is late.
+    late_after: Duration,
     lags: bool,
     lags_far: bool,
     state: State,
@@ -118,6 +124,8 @@ impl Frontend {
             received_at: now,
             point: Point::default(),
             is_remote: false,
+            lateness: Lateness::default(),
+            late_after: Duration::MAX,
             lags: false,
             lags_far: false,
             state: State::Down { retry_at: now },
@@ -159,6 +167,14 @@ impl Frontend {
         }
     }
 
+    /// A ping or a receipt `took` so long there and back. Beyond `stall`, it says nothing of the path.
+    pub fn replied(&mut self, took: Duration, stall: Duration, now: Time) {
+        self.lateness.record(took > self.late_after, now);
+        if took <= stall {
+            self.round_trip.record(took);
+        }
+    }
+
     pub fn answered(&mut self) {
         self.on_probation = false;
         self.penalty -= self.penalty / FORGIVEN_PER_ANSWER;
@@ -181,7 +197,7 @@ impl Frontend {
             self.rests_until = self.rests_until.max(self.recovers_until);
         }
         if is_first {
-            self.round_trip.takes_at_best(took / TRIPS_TO_CONNECT);
+            self.round_trip.takes_at_best(took / TRIPS_TO_CONNECT, now);
         }
         (!is_first).then_some(took)
     }
@@ -199,6 +215,13 @@ impl Frontend {
     fn is_settled(&self) -> bool {
         self.wanted && self.state == State::Up { ready: true }
     }
+}
+
+/// The lower one, of an even number.
+fn median<T: Copy + PartialOrd>(values: impl Iterator<Item = T>) -> Option<T> {
+    let mut values = Vec::from_iter(values);
+    values.sort_unstable_by(|a, b| a.partial_cmp(b).expect("they are numbers"));
+    values.get(values.len().saturating_sub(1) / 2).copied()
 }
 
 pub struct Frontends {
@@ -246,13 +269,15 @@ impl Frontends {
         self.connected.iter().filter(is_out).map(|it| &it.address)
     }
 
-    /// The calls that are on the network, for all we know. Those for a frozen frontend are not.
+    /// The calls that are on the network, for all we know. Those for a frozen frontend are not. If
+    /// one has long said nothing, its expired calls were abandoned on their way.
     pub fn calls_in_transit(&self, now: Time) -> usize {
-        let heard = self
-            .connected
-            .iter()
-            .filter(|it| it.state != State::Silent || now - it.last_heard < UPKEEP_EVERY);
-        heard.map(|it| it.in_transit.len()).sum()
+        let count = |it: &Frontend| match it.state {
+            _ if now - it.last_heard < UPKEEP_EVERY => it.in_transit.len(),
+            State::Silent => 0,
+            _ => it.in_transit.unexpired(now),
+        };
+        self.connected.iter().map(count).sum()
     }
 
     /// Among the healthiest that are no worse than `worst`, in our zone if possible, the less busy of two. That spreads the
@@ -283,6 +308,12 @@ impl Frontends {
             }
         };
         Some(&mut self.connected[index])
+    }
+
+    /// Whether two frontends that were well owe a ping, and none at all has spoken since.
+    pub fn is_our_path_stalled(&self) -> bool {
+        let last_heard = self.connected.iter().map(|it| it.last_heard).max();
+        self.connected.iter().filter(|it| it.is_settled() && it.pinged_at > last_heard).count() >= 2
     }
 
     fn nearby(&self) -> impl Iterator<Item = &Frontend> {
@@ -362,8 +393,8 @@ impl Frontends {
         now >= self.next_upkeep
     }
 
-    /// Marks those whose round trips are over `tolerance` longer than the median's. They get no
-    /// calls, so pings must show when they are better.
+    /// Marks those whose round trips are, lately or often, over `tolerance` longer than the median's.
+    /// They get no calls, so pings must show when they are better.
     pub fn find_laggards<C: Payload>(
         &mut self,
         tolerance: Duration,
@@ -372,12 +403,19 @@ impl Frontends {
     ) {
         let measured =
             self.connected.iter().filter(|it| it.is_settled() && it.round_trip.is_measured());
-        let mut bounds = Vec::from_iter(measured.map(|it| it.round_trip.bound()));
-        bounds.sort_unstable();
-        let Some(&median) = bounds.get(bounds.len().saturating_sub(1) / 2) else { return };
+        let Some(usual) = median(measured.clone().map(|it| it.round_trip.bound())) else { return };
+        let usual_lateness = median(measured.map(|it| it.lateness.share())).unwrap_or_default();
+        let settled = || self.connected.iter().filter(|it| it.is_settled());
+        let most_lagging = settled().count().div_ceil(ONE_LAGGING_IN);
+        let mut lagging = settled().filter(|it| it.lateness.lags()).count();
         for frontend in self.connected.iter_mut().filter(|it| it.is_settled()) {
-            frontend.lags = frontend.round_trip.bound() > median + tolerance;
-            frontend.lags_far = frontend.round_trip.bound() > median + LAG_BORNE * tolerance;
+            frontend.late_after = usual + tolerance;
+            frontend.lags_far = frontend.round_trip.bound() > usual + LAG_BORNE * tolerance;
+            lagging -= usize::from(frontend.lateness.lags());
+            frontend.lateness.compare(usual_lateness, lagging < most_lagging);
+            lagging += usize::from(frontend.lateness.lags());
+            frontend.lags =
+                frontend.lateness.lags() || frontend.round_trip.bound() > frontend.late_after;
             if frontend.lags && frontend.pinged_at.is_none() {
                 out.push_back(frontend.ping(now));
             }

@@ -4,7 +4,7 @@
 //! is overdue the frontend is pinged, and if it lets that go unanswered too, its calls move. One
 //! that has a receipt is not run again: the next frontend collects the output from its server.
 //! While all is well there are no pings at all. Receipts also time each frontend's round trip, and
-//! one that lags far behind the others is given no calls.
+//! one that is late far more often than the others is given no calls.
 
 mod api;
 mod budget;
@@ -12,6 +12,7 @@ mod calls;
 mod congestion;
 mod frontends;
 mod in_transit;
+mod lateness;
 mod round_trip;
 mod window;
 
@@ -34,12 +35,17 @@ use crate::protocol::LinkId;
 const LEAST_PATIENCE: Duration = Duration::from_millis(2);
 /// It grows with a share that is above the default.
 const MOST_PATIENCE: Duration = Duration::from_millis(250);
-/// With a receipt in hand there is no hurry, so a response is overdue only after this many
-/// patiences. That must leave time for one ping, and for a collector that is frozen too.
-const RESPONSE_DUE: u32 = 10;
+/// A response is overdue once this share of the answers would have come.
+const ANSWERED_WHEN_DUE: f32 = 0.9;
+/// That is within these numbers of patiences, and each answer moves it by up to a step.
+const RESPONSE_DUE: (f32, f32) = (5.0, 10.0);
+const RESPONSE_DUE_STEP: f32 = 0.1;
+/// Patiences that must then be left: for one ping, and for a collector that is frozen too.
 const KEPT_FOR_COLLECTING: u32 = 5;
 /// A tick that comes this late shows that we were paused, so a silence may be of our own making.
 const LATE_TICK: Duration = Duration::from_millis(2);
+/// While our own path seems stalled, a silence is borne for this many patiences. A copy would wait there too.
+const OWN_STALL: u32 = 4;
 /// How long before its deadline a call is given up, so that the caller hears of it in time.
 const MARGIN: Duration = Duration::from_millis(1);
 /// A stuck connection is kept while a call on it has this long to go.
@@ -64,6 +70,8 @@ impl Config {
 pub struct Client<C: Payload> {
     patience: Option<f32>,
     usual_timeout: Duration,
+    /// In patiences.
+    response_due: f32,
     frontends: Frontends,
     calls: Calls<C>,
     budget: Budget,
@@ -110,6 +118,7 @@ impl<C: Payload> Client<C> {
         Self {
             patience: config.patience,
             usual_timeout: GUESSED_TIMEOUT,
+            response_due: RESPONSE_DUE.1,
             frontends: Frontends::new(config.seed),
             calls: Calls::new(),
             budget: Budget::new(),
@@ -193,16 +202,17 @@ impl<C: Payload> Client<C> {
             }
         };
         if let Some((id, held)) = word
-            && let Some((queued, timeout)) = frontend.in_transit.arrive(id, held, now)
+            && let Some((took, timeout)) = frontend.in_transit.arrive(id, held, now)
         {
+            frontend.round_trip.takes_at_best(took, now);
+            let queued = took - frontend.round_trip.least().min(timeout);
             self.window.note_trip(id, queued, timeout, now);
         }
-        // Any slower, and it was a stall.
-        let is_usual = |took: &Duration| *took <= self.usual_timeout / 4;
+        let stall = self.usual_timeout / 4;
         match message {
             FromFrontend::Alive { ready, usual_timeout, point, is_remote } => {
-                if let Some(took) = frontend.is_alive(ready, now).filter(is_usual) {
-                    frontend.round_trip.record(took);
+                if let Some(took) = frontend.is_alive(ready, now) {
+                    frontend.replied(took, stall, now);
                 }
                 (frontend.point, frontend.is_remote) = (point, is_remote);
                 self.usual_timeout = usual_timeout.unwrap_or(self.usual_timeout);
@@ -215,10 +225,7 @@ impl<C: Payload> Client<C> {
                 call.timeout.get_or_insert(timeout);
                 if !std::mem::replace(&mut call.acknowledged, true) {
                     let took = (now - call.sent_at).saturating_sub(held);
-                    frontend.round_trip.takes_at_best(took);
-                    if is_usual(&took) {
-                        frontend.round_trip.record(took);
-                    }
+                    frontend.replied(took, stall, now);
                     if call.tried.len() == 1 {
                         call.preparation = (call.sent_at - call.arrived) + held;
                     }
@@ -231,7 +238,10 @@ impl<C: Payload> Client<C> {
                     frontend.answered();
                 }
                 let Some((call, reply)) = self.take_reply(link, id, response) else { return };
-                let Some(refusal) = refusal else { return self.finish(id, Ok(reply), now) };
+                let Some(refusal) = refusal else {
+                    self.time_answer(id, now);
+                    return self.finish(id, Ok(reply), now);
+                };
                 call.refusal = Some(reply);
                 self.frontends.refused(link, now);
                 self.refused(id, refusal, now);
@@ -250,6 +260,13 @@ impl<C: Payload> Client<C> {
                 }
             }
         }
+    }
+
+    /// The sooner a silence shows, the more time there is to collect the output or to run it again.
+    fn time_answer(&mut self, id: CallId, now: Time) {
+        let was_overdue = now > self.schedule(id).response_due;
+        let step = RESPONSE_DUE_STEP * (f32::from(was_overdue) - (1.0 - ANSWERED_WHEN_DUE));
+        self.response_due = (self.response_due + step).clamp(RESPONSE_DUE.0, RESPONSE_DUE.1);
     }
 
     /// `None` unless the call was waiting for it.
@@ -338,9 +355,19 @@ impl<C: Payload> Client<C> {
                 self.actions.push_back(frontend.ping(now));
                 frontend.fall_silent();
             }
+            // On a full network a long call is abandoned on its way, so no reply will show its trip.
+            if !call.acknowledged && now - frontend.last_heard < schedule.timeout / 4 {
+                self.window.note_trip(id, now - call.sent_at, schedule.timeout, now);
+            }
             return self.finish(id, Err(Refusal::Deadline), now);
         }
         if frontend.health(now) == Health::Silent {
+            // A hastier call may have found that out.
+            if let Some(at) = frontend.pinged_at.map(|it| it + patience).filter(|&it| now < it)
+                && self.patience.is_some()
+            {
+                return self.calls.check_at(id, at.min(expires));
+            }
             // Another frontend would only send the same bytes again, and slow these down.
             let is_near = |(first, ends_at)| {
                 ends_at < if first == id { expires } else { now + (expires - now) / 2 }
@@ -372,7 +399,11 @@ impl<C: Payload> Client<C> {
             None => now + patience,
             Some(pinged_at) if now < pinged_at + patience => pinged_at + patience,
             Some(_) if now - due >= LATE_TICK => now + LEAST_PATIENCE / 2,
-            Some(_) => {
+            Some(at) => {
+                if now < at + patience * OWN_STALL && self.frontends.is_our_path_stalled() {
+                    return self.calls.check_at(id, expires.min(now + LEAST_PATIENCE / 2));
+                }
+                let frontend = self.frontends.get_mut(link).expect("it has an open call");
                 self.stats.silences += u64::from(frontend.fall_silent());
                 // One of them may find another frontend silent, and so end some of the rest.
                 for id in self.calls.open_on(link) {
@@ -448,7 +479,7 @@ impl<C: Payload> Client<C> {
             Some(share) => {
                 let patience = patience_for(timeout, share);
                 let kept = patience * KEPT_FOR_COLLECTING + call.preparation;
-                (patience, timeout.saturating_sub(kept).min(patience * RESPONSE_DUE))
+                (patience, timeout.saturating_sub(kept).min(patience.mul_f32(self.response_due)))
             }
         };
         Schedule { timeout, patience, response_due: call.arrived + response_due, expires }

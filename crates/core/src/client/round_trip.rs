@@ -2,8 +2,12 @@
 
 use std::time::Duration;
 
+use crate::Time;
+
 /// Each sample counts for one part in this many.
 const MEMORY: u32 = 8;
+/// The quickest trip is kept for one or two of these, or a longer way would pass for a queue or a stall for ever.
+const PERIOD: Duration = Duration::from_secs(5);
 
 /// A moving mean and mean deviation, as TCP keeps. Both are zero until there is a sample.
 #[derive(Clone, Copy, Default)]
@@ -11,8 +15,8 @@ pub struct RoundTrip {
     mean: Duration,
     deviation: Duration,
     samples: u32,
-    /// The quickest, of slow ones too. No stall can raise it.
-    least: Option<Duration>,
+    /// The quickest of the last period and of this one, of slow ones too, and when this one ends.
+    quickest: Option<([Duration; 2], Time)>,
 }
 
 impl RoundTrip {
@@ -24,12 +28,16 @@ impl RoundTrip {
     }
 
     /// For one that may have been a stall, or else a path that is long for the usual deadline.
-    pub fn takes_at_best(&mut self, took: Duration) {
-        self.least = Some(self.least.map_or(took, |least| least.min(took)));
+    pub fn takes_at_best(&mut self, took: Duration, now: Time) {
+        let ([last, this], ends_at) = self.quickest.get_or_insert(([took; 2], now));
+        if now >= *ends_at {
+            (*last, *this, *ends_at) = (*this, took, now + PERIOD);
+        }
+        *this = took.min(*this);
     }
 
     pub fn least(&self) -> Duration {
-        self.least.unwrap_or_default()
+        self.quickest.map_or(Duration::ZERO, |([last, this], _)| last.min(this))
     }
 
     pub fn is_measured(&self) -> bool {

@@ -1,5 +1,5 @@
 //! [Congestion control](Congestion) for a client's calls. A queue on their way may be of
-//! others' making, and may do no harm. So the window begins only while most calls fail too.
+//! others' making, and may do no harm. So the window begins and shrinks only while most calls fail too.
 
 use std::time::Duration;
 
@@ -38,10 +38,12 @@ impl Window {
     }
 
     pub fn note_trip(&mut self, id: CallId, queued: Duration, timeout: Duration, now: Time) {
-        if self.is_failing() || self.is_full() && now - self.failing_at < KEPT {
+        if self.is_failing() {
             // Each counts as if it had a link of its own, since the way to one frontend can be full too.
             let allowed = timeout / QUEUEING_BORNE;
             self.congestion.record(LinkId(id.0), [allowed, allowed, queued], now);
+        } else if now - self.failing_at < KEPT {
+            self.congestion.widen(now);
         } else {
             self.congestion = Congestion::default();
         }

@@ -51,7 +51,7 @@ pub enum Event<C: Code, T> {
     },
     /// The connection failed, closed, or carried something that is not our protocol.
     LinkDown(LinkId),
-    /// The same, because the other machine acknowledged nothing. That of a frozen or killed server does.
+    /// The connection failed because the other machine acknowledged nothing. A frozen or killed server's does.
     Unreachable(LinkId),
     /// Our right to use the servers has lapsed, as it does in a long pause. It may be renewed by then.
     AwaitingRenewal(Time),

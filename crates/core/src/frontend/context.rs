@@ -81,6 +81,8 @@ impl<C: Code, T> Context<C, T> {
             sent_at: now,
             start_by: now + CHECK_TIME,
             patience: CHECK_TIME,
+            width: 1,
+            borrows_at: None,
             extra: true,
             priority,
             heartbeat: Some(SLOWEST_HEARTBEAT),

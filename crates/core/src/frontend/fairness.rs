@@ -20,6 +20,8 @@ const MOST_TURNS_AHEAD: u32 = 8;
 /// There is overload once what was lately refused comes to this share of all claims. Short of
 /// that, the order of deadlines misses fewest.
 const OVERLOAD: f32 = 0.02;
+/// One burst can refuse this many queries, which at a quiet frontend is that share already.
+const BURST: f32 = 6.0;
 /// All claims must exceed the largest by more than rounding does.
 const SHARED: f32 = 1.001;
 /// Beyond this many tenants, all are forgotten.
@@ -32,6 +34,8 @@ pub struct Fairness {
     largest: (Tenant, Recent),
     all: Recent,
     refused: Recent,
+    /// How many queries were lately refused, where `refused` has their lane time.
+    refusals: Recent,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -64,7 +68,7 @@ impl Fairness {
     }
 
     pub fn is_overloaded(&self, now: Time) -> bool {
-        self.refused.at(now) > OVERLOAD * self.all.at(now)
+        self.refused.at(now) > OVERLOAD * self.all.at(now) && self.refusals.at(now) > BURST
     }
 
     /// Whether there is overload, and some tenant but the largest has lately had queries.
@@ -77,6 +81,7 @@ impl Fairness {
         let claim = Recent { seconds: schedule.timing.turn.as_secs_f32(), as_of: schedule.began };
         self.claim(tenant, -claim.at(now), now);
         self.refused.add(claim.seconds, now);
+        self.refusals.add(1.0, now);
     }
 
     fn claim(&mut self, tenant: Tenant, seconds: f32, now: Time) -> f32 {

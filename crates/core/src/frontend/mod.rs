@@ -14,6 +14,8 @@
 //! | [`quarantine`] | Inputs that crash the model, or that it fails on. |
 //! | [`cpu_only`] | Inputs that may have crashed an outside backend. |
 //! | [`servers`] | Which servers we talk to, how they are, and which one gets a job. |
+//! | [`fairness`] | Puts small tenants first. |
+//! | [`congestion`] | Whether the network to the servers is full. |
 //! | [`pauses`] | When this frontend was not running. |
 
 mod admission;
@@ -98,7 +100,7 @@ impl<C: Code, T> Frontend<C, T> {
             Event::LinkDown(link) | Event::Unreachable(link) if collector.owns(link) => {
                 collector.link_down(link)
             }
-            Event::Message { link, message } => tasks.hear(link, message, now),
+            Event::Message { link, message } => tasks.handle_message(link, message, now),
             Event::LinkDown(link) => tasks.link_down(link, now),
             Event::Unreachable(link) => tasks.unreachable(link, now),
             Event::AwaitingRenewal(until) => tasks.renewal_due = until,
@@ -240,7 +242,7 @@ impl<C: Code, T> Frontend<C, T> {
 
     /// How long a query for this bundle usually takes, once that has been measured.
     pub fn service_time(&self, bundle: Digest) -> Option<Duration> {
-        Some(self.tasks.cx.versions.get(bundle)?.latency.measured(Role::Model)?.median)
+        self.tasks.cx.versions.get(bundle)?.service_time()
     }
 
     /// `None` until its queries have been timed.

@@ -11,9 +11,9 @@ const LONG_PAUSE: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub struct Pauses {
-    /// The end of the last, which the jobs then in flight seem to include.
+    /// The end of the last pause, which the jobs then in flight seem to include.
     pub woke_at: Time,
-    /// Likewise, of the last that was long.
+    /// The end of the last long pause.
     woke_from_long_at: Option<Time>,
     pub total: Duration,
     /// How late our ticks have been of late.

@@ -69,7 +69,7 @@ pub struct Quarantine {
     heard_failed: FxHashSet<Fingerprint>,
     hanging: BTreeMap<Fingerprint, u32>,
     heard: FxHashMap<Fingerprint, Heard>,
-    /// Those that we have had an answer for, and another frontend still blames.
+    /// The inputs that we have had an answer for, and another frontend still blames.
     answered: BTreeSet<Fingerprint>,
     shared: Vec<CrashedInput>,
     has_news: bool,
@@ -78,7 +78,7 @@ pub struct Quarantine {
 #[derive(Clone, Copy, Default)]
 struct Record {
     crashes: u32,
-    /// Those of our own jobs.
+    /// The crashes of our own jobs.
     own: u32,
     /// The end of the minute that its last report began.
     until: Time,

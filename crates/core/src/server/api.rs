@@ -1,5 +1,7 @@
 //! What a driver hands to a [`Server`](super::Server), and what it gets back.
 
+use std::time::Duration;
+
 use crate::protocol::{DropReason, RanOn, RecheckId, ToFrontend, ToServer};
 use crate::{Digest, Role};
 
@@ -24,6 +26,11 @@ pub enum Event<I, O> {
         result: Result<(Digest, O), DropReason>,
         ran_on: RanOn,
     },
+    /// A lane's inference is about to be reported as finished, and would have taken so much longer alone.
+    Helped {
+        lane: usize,
+        saved: Duration,
+    },
     /// A lane's inference has computed for several times as long as its model usually does.
     Overran {
         lane: usize,
@@ -38,6 +45,8 @@ pub enum Event<I, O> {
         stop: StopId,
         has_hung: bool,
     },
+    /// So many cores are running the driver's own checks, and are not to be shared.
+    Checking(usize),
     /// The bundles that are warm and ready. An empty list drains the server.
     Serving(Vec<Digest>),
     /// Replaces what frontends are told of its rechecks, before each list of its bundles.
@@ -60,6 +69,11 @@ pub enum Action<I, O> {
         bundle: Digest,
         role: Role,
         input: I,
+    },
+    /// This lane's job is to use so many lanes from now on. It starts with one.
+    Resize {
+        lane: usize,
+        lanes: u8,
     },
     /// Nobody wants this lane's job any more. A driver that can stop it reports it as
     /// [`Event::Finished`] with [`DropReason::Cancelled`]. Any other lets it run to its end.

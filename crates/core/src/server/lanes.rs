@@ -2,10 +2,11 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::time::Duration;
 
-use super::api::{PeerId, StopId};
+use super::api::StopId;
+use super::job::{Held, Running, Share, lanes_held};
 use super::times::{Kind, RunTimes};
-use crate::protocol::{JobId, Keep, Load, Opening, Priority};
-use crate::{Digest, Role, Time};
+use crate::protocol::{Load, Opening, Priority};
+use crate::{Digest, Role, Scaling, Time};
 
 /// About how far back the usage figures look.
 const USAGE_WINDOW: Duration = Duration::from_millis(100);
@@ -19,53 +20,13 @@ pub struct Lanes {
     pub batches: bool,
     times: RunTimes,
     in_use: usize,
+    /// The lanes that those jobs hold. The youngest may still be waiting for some.
+    held: usize,
     /// Without jobs that yield.
     busy: Usage,
     extra: Usage,
     /// Spent on jobs that were not redundant.
     demand: Duration,
-}
-
-/// A job that is queued or running.
-pub struct Held {
-    pub peer: PeerId,
-    pub id: JobId,
-    pub received: Time,
-    pub extra: bool,
-    pub cpu_only: bool,
-    pub tenant: u64,
-    pub priority: Priority,
-    pub heartbeat: Option<Duration>,
-    pub quiet: Duration,
-    /// On our own clock.
-    pub keep: Option<Keep>,
-}
-
-impl Held {
-    /// For how long its frontend need hear nothing more, having heard from us `now`.
-    pub fn silence(&self, now: Time) -> Option<Duration> {
-        Some(self.heartbeat?.max((self.received + self.quiet) - now))
-    }
-
-    pub fn yields(&self) -> bool {
-        self.priority.yields()
-    }
-
-    pub fn demote(&mut self) {
-        self.priority = self.priority.max(Priority::PATIENT);
-    }
-}
-
-pub struct Running {
-    pub job: Held,
-    pub started: Time,
-    expected_end: Time,
-    pub kind: Kind,
-    /// The lanes in use as it started, its own included.
-    crowd: usize,
-    pub is_preempted: bool,
-    pub has_overrun: bool,
-    pub stop: Option<StopId>,
 }
 
 impl Lanes {
@@ -75,6 +36,7 @@ impl Lanes {
             batches,
             times: RunTimes::default(),
             in_use: 0,
+            held: 0,
             busy: Usage::default(),
             extra: Usage::default(),
             demand: Duration::ZERO,
@@ -91,6 +53,14 @@ impl Lanes {
 
     pub fn jobs(&self) -> impl Iterator<Item = &Held> {
         self.slots.iter().flatten().map(|running| &running.job)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (usize, &Running)> {
+        self.slots.iter().enumerate().filter_map(|(lane, it)| Some((lane, it.as_ref()?)))
+    }
+
+    pub fn get_mut(&mut self, lane: usize) -> Option<&mut Running> {
+        self.slots.get_mut(lane)?.as_mut()
     }
 
     pub fn bundles(&self) -> impl Iterator<Item = Digest> {
@@ -122,12 +92,23 @@ impl Lanes {
         running.has_overrun = true;
         if !(is_first && may_finish || running.job.yields()) {
             running.job.demote();
-            self.busy.change(-1, now);
+            self.recount(now);
         }
     }
 
-    pub fn running(&mut self) -> impl Iterator<Item = (usize, &mut Running)> {
-        self.slots.iter_mut().enumerate().filter_map(|(lane, it)| Some((lane, it.as_mut()?)))
+    pub fn forget_stop(&mut self, stop: StopId) {
+        self.slots.iter_mut().flatten().for_each(|it| _ = it.stop.take_if(|it| *it == stop));
+    }
+
+    fn recount(&mut self, now: Time) {
+        self.held = lanes_held(self.jobs());
+        let load = |of: fn(&Held) -> bool| {
+            let loads = self.iter().filter(|it| of(&it.1.job)).map(|it| it.1.load());
+            loads.sum::<f32>().min(self.count() as f32)
+        };
+        let (busy, extra) = (load(|it| !it.yields()), load(|it| it.extra));
+        self.busy.set(busy, now);
+        self.extra.set(extra, now);
     }
 
     /// The tenant of each running job that has overrun.
@@ -137,25 +118,22 @@ impl Lanes {
 
     /// Makes a tenant's running jobs yield.
     pub fn demote(&mut self, tenant: u64, now: Time) {
-        for Running { job, .. } in self.slots.iter_mut().flatten() {
-            if job.tenant == tenant && !job.yields() {
-                job.demote();
-                self.busy.change(-1, now);
-            }
-        }
+        let running = self.slots.iter_mut().flatten();
+        running.filter(|it| it.job.tenant == tenant).for_each(|it| it.job.demote());
+        self.recount(now);
     }
 
     /// The yielding job of the lowest priority that has done least, with its lane.
     fn youngest_yielding(&self, to: Priority) -> Option<(usize, &Running)> {
-        let running = self.slots.iter().enumerate().filter_map(|(at, it)| Some((at, it.as_ref()?)));
-        let yielding = running.filter(|(_, it)| it.job.priority.yields_to(to) && !it.is_preempted);
+        let yielding =
+            self.iter().filter(|(_, it)| it.job.priority.yields_to(to) && !it.is_preempted);
         yielding.max_by_key(|(_, it)| (it.job.priority, it.started))
     }
 
-    /// Chooses a job to stop, if there is no other lane for one of so many queries, now or `by` then.
+    /// Chooses a job to stop, if queries can have the lanes that they want in no other way, now or `by` then.
     pub fn preempt(
         &mut self,
-        queries: usize,
+        wanted: usize,
         claim: Priority,
         by: Time,
         now: Time,
@@ -165,8 +143,8 @@ impl Lanes {
                 it.has_overrun || now - it.expected_end > (it.expected_end - it.started) / 2;
             it.is_preempted || now < by && it.expected_end <= by && !is_late
         };
-        let opening = self.slots.iter().filter(|it| it.as_ref().is_none_or(is_ending));
-        let (lane, _) = self.youngest_yielding(claim).filter(|_| queries > opening.count())?;
+        let taken = lanes_held(self.iter().filter(|it| !is_ending(it.1)).map(|it| &it.1.job));
+        let (lane, _) = self.youngest_yielding(claim).filter(|_| wanted + taken > self.count())?;
         self.slots[lane].as_mut()?.is_preempted = true;
         Some(lane)
     }
@@ -178,8 +156,8 @@ impl Lanes {
         starting: impl Iterator<Item = (&'a Held, Kind)> + Clone,
         now: Time,
     ) -> Option<(Duration, Duration)> {
-        let mut starting = starting.take(self.count() - self.in_use);
-        if self.in_use + starting.clone().count() < self.count() {
+        let mut starting = starting.take(self.count().saturating_sub(self.held));
+        if self.held + lanes_held(starting.clone().map(|it| it.0)) < self.count() {
             return None;
         }
         let running =
@@ -193,7 +171,7 @@ impl Lanes {
         match (self.batches, self.in_use()) {
             (true, 0) => self.count(),
             (true, _) => 0,
-            (false, in_use) => usize::from(in_use < self.count()),
+            (false, _) => usize::from(self.held < self.count()),
         }
     }
 
@@ -203,20 +181,21 @@ impl Lanes {
 
     pub fn start(&mut self, lane: usize, job: Held, kind: Kind, now: Time) {
         self.in_use += 1;
-        self.busy.change((!job.yields()).into(), now);
-        self.extra.change(job.extra.into(), now);
-        let crowd = self.in_use();
-        let expected_end = now + self.times.expected(kind, crowd);
+        let crowd = self.count().min(self.held + usize::from(job.width));
+        let takes = self.times.shared(self.times.expected(kind, crowd), (kind, job.width));
+        let (expected_end, pace) = (now + takes, self.scaling(kind).speedup(job.width).recip());
         self.slots[lane] = Some(Running {
             job,
             started: now,
             expected_end,
+            share: Share::one_lane(pace, now),
             kind,
             crowd,
             is_preempted: false,
             has_overrun: false,
             stop: None,
         });
+        self.recount(now);
         if self.batches {
             for row in self.slots.iter_mut().flatten() {
                 (row.expected_end, row.crowd) = (expected_end, crowd);
@@ -224,16 +203,27 @@ impl Lanes {
         }
     }
 
+    pub fn resize(&mut self, lane: usize, lanes: u8, now: Time) {
+        if let Some(running) = &mut self.slots[lane] {
+            running.resize(lanes, self.times.scaling(running.kind), now);
+        }
+        self.recount(now);
+    }
+
     pub fn finish(&mut self, lane: usize, now: Time) -> Option<Running> {
         let running = self.slots.get_mut(lane)?.take()?;
         self.in_use -= 1;
-        self.busy.change(-isize::from(!running.job.yields()), now);
-        self.extra.change(-isize::from(running.job.extra), now);
+        self.recount(now);
         self.demand += match running.kind {
             _ if running.job.extra || running.job.priority == Priority::BACKGROUND => {
                 Duration::ZERO
             }
-            (_, Role::Model) => now - running.started,
+            // Lanes that it has borrowed were idle, so only those that it holds count.
+            kind @ (_, Role::Model) => {
+                let (width, sharing) = (running.job.width, running.sharing(now));
+                let alone = self.scaling(kind).on_one_lane(now - running.started, sharing);
+                self.times.shared(alone, (kind, width)) * width.into()
+            }
             // It ran in place of a query that there was no room for.
             (bundle, Role::Parity(_)) => self.times.usual((bundle, Role::Model)),
         };
@@ -244,41 +234,53 @@ impl Lanes {
         self.times.usual(kind)
     }
 
+    /// The usual time of a kind of job on so many lanes.
+    pub fn usual_on(&self, job @ (kind, _): (Kind, u8)) -> Duration {
+        self.times.shared(self.times.usual(kind), job)
+    }
+
+    fn scaling(&self, kind: Kind) -> Scaling {
+        self.times.scaling(kind)
+    }
+
     pub fn demand(&self) -> Duration {
         self.demand / self.count() as u32
     }
 
     pub fn learn(&mut self, running: &Running, now: Time) {
-        self.times.record(running.kind, now - running.started, running.crowd);
+        let ran = (now - running.started, running.sharing(now));
+        self.times.record(running.kind, ran, running.crowd);
     }
 
-    /// When a job can expect a lane, behind those that are queued. With no `kind` it is taken to be
-    /// a query like the last. The lanes of jobs that yield to its `claim` are as good as free.
+    /// When a job can expect its `width` of lanes, on average, behind those that are queued with theirs.
+    /// With no `kind` it is taken to be a query like the last.
+    /// The lanes of jobs that yield to its `claim` are as good as free.
     /// It must leave `kept` lanes alone, which are fewer than all.
     pub fn opening(
         &self,
-        kind: Option<Kind>,
-        queue: impl Iterator<Item = Kind> + Clone,
+        (kind, width): (Option<Kind>, u8),
+        queue: impl Iterator<Item = (Kind, u8)> + Clone,
         claim: Priority,
         kept: usize,
         now: Time,
     ) -> Opening {
         if self.batches {
-            return self.next_batch(kind, queue, now);
+            return self.next_batch(kind, queue.map(|it| it.0), now);
         }
-        let in_use = self.jobs().filter(|job| !job.priority.yields_to(claim)).count();
-        let room = self.count().saturating_sub(in_use + kept + queue.clone().count()) as u16;
-        if room > 0 {
+        let held = lanes_held(self.jobs().filter(|job| !job.priority.yields_to(claim)));
+        let queued: usize = queue.clone().map(|it| usize::from(it.1)).sum();
+        let room = self.count().saturating_sub(held + kept + queued) as u16;
+        if room >= width.into() {
             return Opening { wait: Duration::ZERO, room, is_batch: false };
         }
-        let mut lanes: BinaryHeap<_> = self.free_times(claim, now).map(Reverse).collect();
+        let mut lanes = Waits::from(vec![Reverse(Duration::ZERO); self.count()]);
+        let mut running = Vec::from_iter(self.iter().map(|it| it.1));
+        running.retain(|it| !it.job.priority.yields_to(claim));
+        running.sort_by_key(|it| it.started);
+        running.iter().for_each(|it| book(&mut lanes, it.job.width, self.time_left(it, now)));
         (0..kept).for_each(|_| _ = lanes.pop());
-        for ahead in queue {
-            let mut first = lanes.peek_mut().expect("there is a lane");
-            first.0 = first.0 + self.times.usual(ahead);
-        }
-        let wait = lanes.peek().map_or(now, |first| first.0) - now;
-        Opening { wait, room: 1, is_batch: false }
+        queue.for_each(|ahead| book(&mut lanes, ahead.1, self.usual_on(ahead)));
+        Opening { wait: take(&mut lanes, width), room: width.into(), is_batch: false }
     }
 
     /// The job joins the first batch of its model that has room, or else follows them all.
@@ -302,19 +304,15 @@ impl Lanes {
         let (ahead, own) = batches.split_at(place.unwrap_or(batches.len()));
         let ahead: Duration =
             ahead.iter().map(|&(kind, rows)| self.times.expected(kind, rows)).sum();
-        let running = self.free_times(Priority::BACKGROUND, now).max().unwrap_or(now) - now;
+        let running = self.iter().map(|it| self.time_left(it.1, now)).max().unwrap_or_default();
         let room = self.count() - own.first().map_or(0, |&(_, rows)| rows);
         Opening { wait: running + ahead, room: room as u16, is_batch: true }
     }
 
-    fn free_times(&self, claim: Priority, now: Time) -> impl Iterator<Item = Time> {
+    fn time_left(&self, job: &Running, now: Time) -> Duration {
+        let end = job.end_as_held(now);
         // The longer a job has run past its time, the less it is about to end.
-        let free_at = move |it: &Running| match it.job.priority.yields_to(claim) {
-            true => now,
-            false if now <= it.expected_end => it.expected_end,
-            false => now + (now - it.expected_end).min(it.expected_end - it.started),
-        };
-        self.slots.iter().map(move |slot| slot.as_ref().map_or(now, free_at).max(now))
+        if now <= end { end - now } else { (now - end).min(end - job.started) }
     }
 
     /// A report that says only how busy they have been.
@@ -331,6 +329,19 @@ impl Lanes {
     }
 }
 
+/// The wait for each lane.
+type Waits = BinaryHeap<Reverse<Duration>>;
+
+/// Takes the first `width` lanes. A job works on each as that comes free, so it waits for their mean.
+fn take(lanes: &mut Waits, width: u8) -> Duration {
+    (0..width).filter_map(|_| lanes.pop()).map(|it| it.0).sum::<Duration>() / width.into()
+}
+
+fn book(lanes: &mut Waits, width: u8, takes: Duration) {
+    let ends = take(lanes, width) + takes;
+    lanes.extend((0..width).map(|_| Reverse(ends)));
+}
+
 /// A parity model is another model, but the same one at all of its sizes.
 pub fn is_same_model(a: Kind, b: Kind) -> bool {
     (a.0, a.1.is_parity()) == (b.0, b.1.is_parity())
@@ -339,7 +350,7 @@ pub fn is_same_model(a: Kind, b: Kind) -> bool {
 /// A number of lanes, and its average over time.
 #[derive(Default)]
 struct Usage {
-    lanes: usize,
+    lanes: f32,
     average: f32,
     changed: Time,
 }
@@ -347,12 +358,12 @@ struct Usage {
 impl Usage {
     fn average_at(&self, now: Time) -> f32 {
         let weight = (now - self.changed).div_duration_f32(USAGE_WINDOW).min(1.0);
-        self.average + weight * (self.lanes as f32 - self.average)
+        self.average + weight * (self.lanes - self.average)
     }
 
-    fn change(&mut self, by: isize, now: Time) {
+    fn set(&mut self, lanes: f32, now: Time) {
         self.average = self.average_at(now);
-        self.lanes = self.lanes.saturating_add_signed(by);
+        self.lanes = lanes;
         self.changed = now;
     }
 }

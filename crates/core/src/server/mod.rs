@@ -1,7 +1,9 @@
 //! A model server's decisions: what to queue, start and drop, and when to say that it is alive.
 
 mod api;
+mod job;
 mod lanes;
+mod lending;
 mod queue;
 mod reports;
 mod retained;
@@ -15,7 +17,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 pub use api::{Action, Event, PeerId, Rechecks, StopId};
-use lanes::{Held, Lanes, is_same_model};
+use job::Held;
+use lanes::{Lanes, is_same_model};
 use queue::Queued;
 use reports::{Changes, Heartbeat, Peer};
 use retained::Retained;
@@ -25,7 +28,7 @@ use yielding::Kept;
 use crate::protocol::{
     Class, DropReason, Job, JobId, Keep, Priority, RanOn, Tag, ToServer, Update,
 };
-use crate::{Digest, Time};
+use crate::{Digest, Role, Time, WIDEST};
 
 /// Even with a lane free, the driver needs a moment to start a job.
 const LEAST_PATIENCE: Duration = Duration::from_millis(1);
@@ -42,6 +45,12 @@ pub struct Server<I, O> {
     queue: VecDeque<Queued<I>>,
     /// The most that queued inputs may weigh, and how to weigh one.
     room: (usize, fn(&I) -> usize),
+    /// Whether a job can be shared among lanes.
+    can_share: fn(&I, Role) -> bool,
+    /// See [`Event::Checking`].
+    checking: usize,
+    /// The width of the last query. Reports tell when another like it could start.
+    last_width: u8,
     class: Option<Class>,
     has_saturating_peers: bool,
     tolerance: Option<f32>,
@@ -79,6 +88,9 @@ impl<I, O: Clone> Server<I, O> {
             peers: Vec::new(),
             queue: VecDeque::new(),
             room: (usize::MAX, |_| 0),
+            can_share: |_, _| false,
+            checking: 0,
+            last_width: 1,
             class: None,
             has_saturating_peers: false,
             tolerance: None,
@@ -105,6 +117,11 @@ impl<I, O: Clone> Server<I, O> {
     /// Turns jobs away while those that wait for a lane hold this many bytes.
     pub fn queueing_at_most(self, bytes: usize, bytes_of: fn(&I) -> usize) -> Self {
         Self { room: (bytes, bytes_of), ..self }
+    }
+
+    /// Lets those jobs have several lanes. Each lane must have a core.
+    pub fn sharing(self, can_share: fn(&I, Role) -> bool) -> Self {
+        Self { can_share, ..self }
     }
 
     pub fn of_class(self, class: Class) -> Self {
@@ -174,8 +191,10 @@ impl<I, O: Clone> Server<I, O> {
             Event::Finished { lane, result, ran_on } => self.finish(lane, result, ran_on, now),
             Event::Overran { lane } => self.overran(lane, now),
             Event::Stopping { lane, stop } => {
-                let running = self.lanes.running().filter(|it| it.0 == lane);
-                running.for_each(|(_, it)| it.stop = Some(stop));
+                self.lanes.get_mut(lane).into_iter().for_each(|it| it.stop = Some(stop))
+            }
+            Event::Helped { lane, saved } => {
+                self.lanes.get_mut(lane).into_iter().for_each(|it| it.share.saved = saved)
             }
             Event::Stopped { stop, has_hung } => self.stopped(stop, has_hung, now),
             // The models are the driver's.
@@ -196,6 +215,7 @@ impl<I, O: Clone> Server<I, O> {
                 self.bundles = bundles;
                 self.announce_to_all(now);
             }
+            Event::Checking(cores) => self.checking = cores,
             Event::Rechecks(rechecks) => self.rechecks = rechecks,
             Event::Tick => self.tick(now),
         }
@@ -208,6 +228,7 @@ impl<I, O: Clone> Server<I, O> {
             self.start_oldest(now);
         }
         if self.outbox.is_empty() {
+            self.share_lanes(now);
             self.report_changes(now);
         }
         self.outbox.pop_front()
@@ -216,7 +237,8 @@ impl<I, O: Clone> Server<I, O> {
     pub fn next_tick(&self) -> Option<Time> {
         let heartbeats = self.peers.iter().filter_map(|peer| Some(peer.heartbeat?.latest));
         let expiries = self.queue.iter().map(|queued| queued.start_by + Duration::from_nanos(1));
-        let others = self.yielding_ticks().chain(self.retained.next_sweep());
+        let others =
+            self.yielding_ticks().chain(self.retained.next_sweep()).chain(self.next_loan());
         heartbeats.chain(expiries).chain(others).min()
     }
 
@@ -267,9 +289,14 @@ impl<I, O: Clone> Server<I, O> {
         let on_our_clock = |time: Time| arrival + (time - job.sent_at);
         let keep = job.keep.map(|keep| Keep { until: on_our_clock(keep.until), ..keep });
         let last_start = on_our_clock(job.start_by);
-        let usual = self.lanes.usual((job.bundle, job.role));
+        let borrows_at = job.borrows_at.map(on_our_clock);
+        let can_share = (self.can_share)(&job.input, job.role) && !self.lanes.batches;
+        let widest = if can_share { self.lanes.count().min(WIDEST.into()) as u8 } else { 1 };
+        job.width = if job.priority.yields() { 1 } else { job.width.clamp(1, widest) };
+        let usual = self.lanes.usual_on(((job.bundle, job.role), job.width));
         if !job.priority.yields() && !job.extra {
             self.kept.note_query(usual, now);
+            self.last_width = job.width;
         }
         let start_by = last_start.min(now + job.patience.max(LEAST_PATIENCE));
         if !self.bundles.contains(&job.bundle) {
@@ -288,7 +315,7 @@ impl<I, O: Clone> Server<I, O> {
         let peer = self.peers.iter_mut().find(|peer| peer.id == from).expect("it was just there");
         peer.heartbeat =
             peer.heartbeat.into_iter().chain(heartbeat.map(|it| Heartbeat::within(it, now))).min();
-        let Job { id, extra, cpu_only, priority, quiet, tenant, .. } = job;
+        let Job { id, extra, cpu_only, priority, width, quiet, tenant, .. } = job;
         let held = Held {
             peer: from,
             id,
@@ -296,6 +323,9 @@ impl<I, O: Clone> Server<I, O> {
             extra,
             cpu_only,
             priority,
+            width,
+            widest,
+            borrows_at,
             heartbeat,
             quiet,
             keep,
@@ -334,7 +364,7 @@ impl<I, O: Clone> Server<I, O> {
     }
 
     fn stopped(&mut self, stop: StopId, has_hung: bool, now: Time) {
-        self.lanes.running().for_each(|(_, it)| _ = it.stop.take_if(|it| *it == stop));
+        self.lanes.forget_stop(stop);
         let Some(at) = self.stopping.iter().position(|it| it.0 == stop) else { return };
         let Held { peer, id, .. } = self.stopping.remove(at).1;
         self.reports.note_change(None);
@@ -389,8 +419,11 @@ impl<I, O: Clone> Server<I, O> {
     ) {
         let Some(running) = self.lanes.finish(lane, now) else { return };
         self.reports.note_change(Some(running.job.peer));
-        // Or it would stop the lane's next job.
-        self.outbox.retain(|it| !matches!(it, Action::Stop { lane: of } if *of == lane));
+        // Or they would act on the lane's next job.
+        self.outbox.retain(|it| match it {
+            Action::Stop { lane: of } | Action::Resize { lane: of, .. } => *of != lane,
+            _ => true,
+        });
         if result.is_ok() {
             // It may have waited out a backend's hang.
             if ran_on != RanOn::CpuAfterFailure {
@@ -412,7 +445,8 @@ impl<I, O: Clone> Server<I, O> {
         let update = match result {
             Ok((bundle, output)) => {
                 let queued = running.started - running.job.received;
-                Update::Done { job, bundle, output, queued, ran: now - running.started, ran_on }
+                let (ran, sharing) = (now - running.started, running.sharing(now));
+                Update::Done { job, bundle, output, queued, ran, ran_on, sharing }
             }
             Err(DropReason::Cancelled) if running.has_overrun => {
                 Update::Dropped { job, why: DropReason::Overran }

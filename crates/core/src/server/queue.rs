@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::Server;
-use super::lanes::Held;
+use super::job::Held;
 use super::times::Kind;
 use crate::protocol::{Job, Passing, Priority, QUEUED_PER_LANE};
 use crate::{Digest, Role, SMALLER, Time};
@@ -28,6 +28,10 @@ pub struct Queued<I> {
 impl<I> Queued<I> {
     pub fn kind(&self) -> Kind {
         (self.bundle, self.role)
+    }
+
+    pub fn booking(&self) -> (Kind, u8) {
+        (self.kind(), self.job.width)
     }
 
     /// See [`Passing::below`]. A frontend's checks are few, and are not sent again.
@@ -59,10 +63,10 @@ impl<I, O: Clone> Server<I, O> {
         let place = self.queue.iter().position(passes).unwrap_or(self.queue.len());
         let kind = Some((job.bundle, job.role));
         let wait_at = |place| {
-            let ahead = self.queue.iter().take(place).map(Queued::kind);
+            let ahead = self.queue.iter().take(place).map(Queued::booking);
             match yields_as {
                 Some(it) => self.opening_to_yield((kind, it), ahead, last_start, now).wait,
-                None => self.lanes.opening(kind, ahead, claim, 0, now).wait,
+                None => self.lanes.opening((kind, job.width), ahead, claim, 0, now).wait,
             }
         };
         let (room, bytes_of) = self.room;
@@ -91,10 +95,10 @@ impl<I, O: Clone> Server<I, O> {
     pub(super) fn passing(&self, now: Time) -> Option<Passing> {
         let place = self.queue.iter().position(|it| it.passed_below(now).is_some())?;
         let below = self.queue.range(place..).filter_map(|it| it.passed_below(now)).max()?;
-        let ahead = self.queue.range(..place).map(Queued::kind);
+        let ahead = self.queue.range(..place).map(Queued::booking);
         Some(Passing {
             below,
-            wait: self.lanes.opening(None, ahead, self.claim_of(Priority::LIVE), 0, now).wait,
+            wait: self.lanes.opening((None, 1), ahead, self.claim_of(Priority::LIVE), 0, now).wait,
         })
     }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use super::Server;
 use super::api::{Action, PeerId};
-use super::lanes::Held;
+use super::job::{Held, lanes_held};
 use super::queue::Queued;
 use crate::protocol::{Cores, Load, Opening, Priority, ToFrontend, Update};
 use crate::{Digest, PeerClock, Role, Time};
@@ -21,7 +21,7 @@ pub struct Peer {
     pub clock: PeerClock,
     /// When it should hear from us again, if we hold a job that asked for heartbeats.
     pub heartbeat: Option<Heartbeat>,
-    /// That of its last job.
+    /// The bundle of its last job.
     pub bundle: Option<Digest>,
     believes: Outlook,
 }
@@ -52,7 +52,7 @@ impl Heartbeat {
 pub enum Changes {
     #[default]
     None,
-    /// That frontend knows of it anyway.
+    /// Only this frontend's, which knows of them anyway.
     By(PeerId),
     ByAnyone,
 }
@@ -106,7 +106,8 @@ impl<I, O: Clone> Server<I, O> {
         let would_stop = self.would_stop(now).map(|(age, _)| age);
         let (opening, yielding) = self.openings(now);
         let load = Load {
-            others: self.rivals().filter(|it| it.peer != to).count().try_into().unwrap_or(u16::MAX),
+            others: lanes_held(self.rivals().filter(|it| it.peer != to)).min(u16::MAX.into())
+                as u16,
             opening: Some(opening),
             yielding,
             cores: self.is_on_cores.then_some(Cores { reports_changes, would_stop }),
@@ -163,10 +164,11 @@ impl<I, O: Clone> Server<I, O> {
     fn openings(&self, now: Time) -> (Opening, Option<[Opening; 2]>) {
         let ahead = |priority| {
             let ahead = self.queue.iter().filter(move |it| !it.job.priority.yields_to(priority));
-            ahead.map(Queued::kind)
+            ahead.map(Queued::booking)
         };
         let claim = self.claim_of(Priority::LIVE);
-        let opening = self.lanes.opening(None, ahead(Priority::LIVE), claim, 0, now);
+        let opening =
+            self.lanes.opening((None, self.last_width), ahead(Priority::LIVE), claim, 0, now);
         let yielding = [Priority::PATIENT, Priority::BACKGROUND].map(|it| {
             self.opening_to_yield((None, it), ahead(it), Time::from_nanos(u64::MAX), now)
         });
@@ -178,7 +180,7 @@ impl<I, O: Clone> Server<I, O> {
         let (age, would_waste) = self.would_stop(now).unwrap_or_default();
         Outlook {
             opens: [opening, patient, background].map(|it| now + it.wait),
-            free_lanes: self.lanes.count().saturating_sub(self.rivals().count()) as u32,
+            free_lanes: self.lanes.count().saturating_sub(lanes_held(self.rivals())) as u32,
             would_waste,
             since: now - age,
         }

@@ -1,3 +1,4 @@
+mod lending;
 mod tenants;
 mod yielding;
 
@@ -35,6 +36,8 @@ fn run(id: u64, sent_ms: u64, start_by_ms: u64) -> Event<u64, ()> {
         sent_at: at(SKEW_MS + sent_ms),
         start_by: at(SKEW_MS + start_by_ms),
         patience: Duration::MAX,
+        width: 1,
+        borrows_at: None,
         extra: false,
         priority: Priority::LIVE,
         heartbeat: Some(Duration::from_millis(50)),
@@ -53,6 +56,7 @@ fn finished() -> Event<u64, ()> {
 fn drain(server: &mut Server<u64, ()>, ms: u64) -> Vec<String> {
     let describe = |action| match action {
         Action::Start { input, .. } => format!("start {input}"),
+        Action::Resize { lane, lanes } => format!("lane {lane} has {lanes}"),
         Action::Stop { lane } => format!("stop lane {lane}"),
         Action::Send { message, .. } => match message.update {
             Update::Serving { .. } => "serving".into(),
@@ -106,7 +110,7 @@ fn a_job_that_cannot_wait_passes_those_with_far_more_time_though_they_fill_the_q
 }
 
 #[test]
-fn it_passes_them_though_a_check_behind_them_is_about_to_expire() {
+fn an_urgent_job_passes_patient_ones_though_a_check_behind_them_is_about_to_expire() {
     let mut server = server(1);
     server.handle(run(0, 0, 100), at(0));
     drain(&mut server, 0);
@@ -286,7 +290,7 @@ fn the_queue_is_bounded_however_patient_its_jobs_are() {
 }
 
 #[test]
-fn it_sends_heartbeats_only_while_it_holds_a_job() {
+fn a_server_sends_heartbeats_only_while_it_holds_a_job() {
     let mut server = server(1);
     assert_eq!(server.next_tick(), None);
     server.handle(run(1, 0, 5), at(0));

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use crate::{Digest, Role};
+use crate::protocol::Sharing;
+use crate::{Digest, Role, Scaling};
 
 /// Beyond this many kinds, the one that ran longest ago is forgotten.
 const MOST_KINDS: usize = 256;
@@ -24,7 +25,8 @@ pub struct RunTimes {
 
 struct Times {
     kind: Kind,
-    /// Its time and the lanes in use, over its last few runs.
+    scaling: Scaling,
+    /// Its time on one lane and the lanes in use, over its last few runs.
     usual: Duration,
     usual_log_lanes: f32,
     runs: f32,
@@ -40,7 +42,16 @@ impl RunTimes {
         known.or(self.kinds.last()).map_or(Duration::ZERO, |times| times.usual)
     }
 
-    /// The same, for a job that started with this many lanes in use.
+    pub fn scaling(&self, kind: Kind) -> Scaling {
+        self.kinds.iter().rfind(|it| it.kind == kind).map_or_else(Scaling::default, |it| it.scaling)
+    }
+
+    /// What `time` on one lane comes to on so many.
+    pub fn shared(&self, time: Duration, (kind, width): (Kind, u8)) -> Duration {
+        if width == 1 { time } else { time.div_f32(self.scaling(kind).speedup(width)) }
+    }
+
+    /// The [usual](Self::usual) time of a job that started with this many lanes in use.
     pub fn expected(&self, kind: Kind, lanes: usize) -> Duration {
         let Some(times) = self.kinds.iter().rfind(|times| times.kind == kind) else {
             return self.usual(kind);
@@ -50,12 +61,16 @@ impl RunTimes {
     }
 
     /// `lanes` were in use as the job started, its own included.
-    pub fn record(&mut self, kind: Kind, ran: Duration, lanes: usize) {
+    pub fn record(&mut self, kind: Kind, (ran, sharing): (Duration, Sharing), lanes: usize) {
+        let mut scaling = self.scaling(kind);
+        scaling.learn(sharing);
+        let ran = scaling.on_one_lane(ran, sharing);
         let (log_lanes, log_time) = ((lanes as f32).ln(), ran.as_secs_f32().max(1e-6).ln());
         let mut times = match self.kinds.iter().rposition(|times| times.kind == kind) {
             Some(place) => self.kinds.remove(place),
             None => Times {
                 kind,
+                scaling,
                 usual: ran,
                 usual_log_lanes: log_lanes,
                 runs: 0.0,
@@ -63,6 +78,7 @@ impl RunTimes {
                 mean_log_time: log_time,
             },
         };
+        times.scaling = scaling;
         // The caps keep one freeze from passing for a slower model.
         times.runs = (times.runs + 1.0).min(CROWDING_WINDOW);
         let window = (times.runs as u32).min(16);

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::Server;
 use super::api::Action;
-use super::lanes::{Held, Running};
+use super::job::{Held, Running, lanes_held};
 use super::queue::Queued;
 use super::times::Kind;
 use crate::protocol::{Opening, Priority};
@@ -56,14 +56,14 @@ impl<I, O: Clone> Server<I, O> {
     pub(super) fn opening_to_yield(
         &self,
         (kind, priority): (Option<Kind>, Priority),
-        ahead: impl Iterator<Item = Kind> + Clone,
+        ahead: impl Iterator<Item = (Kind, u8)> + Clone,
         last_start: Time,
         now: Time,
     ) -> Opening {
         let (kept, until) = self.lanes_kept(priority, last_start, now);
         let all = self.lanes.count();
         let opening =
-            self.lanes.opening(kind, ahead, self.claim_of(priority), kept.min(all - 1), now);
+            self.lanes.opening((kind, 1), ahead, self.claim_of(priority), kept.min(all - 1), now);
         if kept < all {
             return opening;
         }
@@ -76,11 +76,11 @@ impl<I, O: Clone> Server<I, O> {
     pub(super) fn may_start(&self, queued: &Queued<I>, now: Time) -> bool {
         let Some(priority) = queued.yields_as else { return true };
         let claim = self.claim_of(priority);
-        let taken = self.lanes.jobs().filter(|job| !job.priority.yields_to(claim)).count();
+        let taken = lanes_held(self.lanes.jobs().filter(|job| !job.priority.yields_to(claim)));
         taken + self.lanes_kept(priority, queued.last_start, now).0 < self.lanes.count()
     }
 
-    /// Stops as many jobs as keep queries from a lane, but none for a lane that is about to come free.
+    /// Stops as many jobs as keep queries from their lanes, but none for a lane that is about to come free.
     pub(super) fn stop_for_queries(&mut self, now: Time) {
         if !self.is_on_cores || !self.lanes.jobs().any(Held::yields) {
             return;
@@ -88,9 +88,9 @@ impl<I, O: Clone> Server<I, O> {
         for claim in [Priority::LIVE, Priority::PATIENT] {
             let waiting = (self.queue.iter())
                 .filter(|it| !it.job.priority.yields_to(claim) && self.may_start(it, now));
-            let Some(by) = waiting.clone().map(|it| it.stops_others_at).min() else { continue };
-            let waiting = waiting.count();
-            while let Some(lane) = self.lanes.preempt(waiting, claim, by, now) {
+            let by = waiting.clone().map(|it| it.stops_others_at).min().unwrap_or(now);
+            let wanted = lanes_held(waiting.map(|it| &it.job));
+            while let Some(lane) = self.lanes.preempt(wanted, claim, by, now) {
                 self.outbox.push_back(Action::Stop { lane });
             }
         }

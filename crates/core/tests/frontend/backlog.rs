@@ -16,10 +16,17 @@ fn idle() -> Harness {
     Stream::new(32.0, CPU, on_cores()).settled()
 }
 
-/// The same, with too long a queue at every server to join.
+/// An [`idle`] frontend, with too long a queue at every server to join.
 fn full() -> Harness {
     let mut h = idle();
     h.fill(45);
+    h
+}
+
+/// Like [`full`], for a model of 10 ms, whose queries can wait even with the usual deadline.
+fn full_of_quick_jobs() -> Harness {
+    let mut h = Stream::new(10.0, CPU, on_cores()).settled();
+    h.fill(41);
     h
 }
 
@@ -32,8 +39,8 @@ fn query(h: &mut Harness, input: i64, more_ms: u64, priority: Priority) {
 
 #[test]
 fn a_row_leaves_once_for_the_first_server_that_has_a_lane() {
-    let h = &mut full();
-    query(h, 5, 100, Priority::LIVE);
+    let h = &mut full_of_quick_jobs();
+    h.query(5);
     assert!(h.sent.is_empty());
     let sent = h.open_a_lane(3).unwrap();
     assert_eq!((sent.server, sent.job.role), (3, Role::Model));
@@ -53,6 +60,17 @@ fn a_job_is_sent_at_once_to_a_free_lane_or_a_short_queue_however_slow_the_networ
         h.query(5);
         assert_eq!(h.sent.len(), 1);
     }
+}
+
+#[test]
+fn a_job_is_not_to_be_handed_back_from_a_queue_that_is_only_as_long_as_the_others() {
+    let h = &mut Stream::new(10.0, CPU, on_cores()).settled();
+    (0..20).for_each(|_| h.fill(15));
+    h.load = on_cores();
+    h.tell(h.link_to(3), Update::Heartbeat);
+    h.query(5);
+    let Sent { server, job, .. } = &h.sent[0];
+    assert!(*server == 3 && job.patience > Duration::from_millis(20), "{:?}", job.patience);
 }
 
 #[test]
@@ -84,11 +102,11 @@ fn a_query_goes_where_a_background_job_is_about_to_end_sooner_than_stop_one() {
 
 #[test]
 fn the_most_urgent_goes_first_within_each_priority() {
-    let h = &mut full();
+    let h = &mut full_of_quick_jobs();
     query(h, 1, 100, Priority::BACKGROUND);
     query(h, 2, 100, Priority::of_triton(2));
     query(h, 3, 5000, Priority::LIVE);
-    query(h, 4, 50, Priority::LIVE);
+    query(h, 4, 0, Priority::LIVE);
     assert!(h.sent.is_empty());
     h.load = on_cores();
     h.tell(h.link_to(0), Update::Heartbeat);
@@ -97,11 +115,11 @@ fn the_most_urgent_goes_first_within_each_priority() {
 
 #[test]
 fn a_query_that_has_waited_too_long_for_its_own_job_gets_a_smaller_one() {
-    let h = &mut full();
-    query(h, 5, 100, Priority::LIVE);
-    h.run_until(h.now_ms() + 70, &[]);
+    let h = &mut full_of_quick_jobs();
+    h.query(5);
+    h.run_until(h.now_ms() + 5, &[]);
     assert!(h.sent.is_empty());
-    h.run_until(h.now_ms() + 15, &[]);
+    h.run_until(h.now_ms() + 3, &[]);
     let sent = h.sent.pop().unwrap();
     assert!(sent.job.role.is_parity());
     h.complete(&sent);
@@ -132,8 +150,8 @@ fn a_tenant_cannot_have_the_rebuilds_that_another_has_earned() {
 
 #[test]
 fn a_job_whose_lane_was_just_taken_waits_for_the_next_even_there() {
-    let h = &mut full();
-    query(h, 5, 100, Priority::LIVE);
+    let h = &mut full_of_quick_jobs();
+    h.query(5);
     let sent = h.open_a_lane(0).unwrap();
     h.turn_away(&sent);
     assert!(h.sent.is_empty());

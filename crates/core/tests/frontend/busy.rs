@@ -55,7 +55,7 @@ fn nothing_takes_its_place_where_that_is_no_quicker_or_the_client_has_said_no() 
 }
 
 #[test]
-fn one_that_declines_its_smaller_jobs_answer_is_told_that_there_is_no_room() {
+fn a_query_that_declines_its_smaller_jobs_answer_is_told_that_there_is_no_room() {
     let h = &mut full(CPU);
     h.query_with(1, |query| query.min_confidence = 0.95);
     let smaller = h.sent.remove(0);
@@ -133,10 +133,10 @@ fn answers_from_before_an_idle_spell_allow_none() {
     }
 }
 
-#[test]
-fn a_query_keeps_its_own_job_for_longer_when_few_smaller_ones_are_left() {
-    let h = &mut full(CPU);
-    let mut given_up_after = |inputs: std::ops::Range<i64>| {
+/// When a query leaves its queue for a smaller job: with all of those left, and with few.
+fn own_job_given_up_after(spread: f32) -> [Duration; 2] {
+    let h = &mut Stream::uneven((32.0, spread), CPU, half_busy()).settled();
+    [0..0, 1..110].map(|inputs| {
         h.fill(30);
         for input in inputs.clone() {
             h.query(input);
@@ -146,12 +146,25 @@ fn a_query_keeps_its_own_job_for_longer_when_few_smaller_ones_are_left() {
         h.query(inputs.end);
         let own = h.sent.pop().unwrap();
         own.job.start_by - own.job.sent_at
-    };
-    let (with_all_left, with_few) = (given_up_after(0..0), given_up_after(1..110));
+    })
+}
+
+#[test]
+fn a_query_keeps_its_own_job_for_longer_when_few_smaller_ones_are_left() {
+    let [with_all_left, with_few] = own_job_given_up_after(0.1);
     assert!(
         with_few > with_all_left + Duration::from_micros(100),
         "{with_few:?} {with_all_left:?}"
     );
+}
+
+#[test]
+fn a_job_whose_time_never_varies_is_kept_for_as_long_as_it_can_be_in_time() {
+    // Of 60 ms, the margin takes 2 and the job 32.
+    let last = Duration::from_millis(26);
+    for after in own_job_given_up_after(0.0) {
+        assert!(after.abs_diff(last) < Duration::from_micros(500), "{after:?}");
+    }
 }
 
 #[test]
@@ -194,11 +207,12 @@ fn a_smaller_job_is_sent_from_a_queue_that_is_barely_short_enough_to_one_that_is
 
 #[test]
 fn a_long_queue_is_worth_a_gamble_in_a_burst_and_not_in_lasting_overload() {
-    for (busy_percent, is_sent) in [(50, true), (99, false)] {
+    // It is overload once one query in fifty is refused, and a thousand come in a second.
+    for (busy_percent, refused, is_sent) in [(50, 200, true), (99, 15, true), (99, 22, false)] {
         let h =
             &mut Stream::new(32.0, ACCELERATOR, Load { busy_percent, ..Load::default() }).settled();
         h.fill(100);
-        (2..200).for_each(|input| h.query_with(input, |query| query.exact_only = true));
+        (2..2 + refused).for_each(|input| h.query_with(input, |query| query.exact_only = true));
         h.fill(18);
         h.query_with(1, |query| query.exact_only = true);
         assert_eq!(h.jobs(1).is_empty(), !is_sent);

@@ -133,7 +133,7 @@ fn a_reconstruction_below_min_confidence_is_not_served() {
 }
 
 #[test]
-fn nor_does_it_keep_a_lost_job_from_being_sent_again() {
+fn a_reconstruction_below_min_confidence_does_not_stop_a_lost_job_being_sent_again() {
     for is_killed in [false, true] {
         let mut h = Harness::new(Policy::Coded, 12, 6);
         for input in [1, 10, 100, 1000] {
@@ -224,7 +224,7 @@ fn under_parm_a_group_that_never_fills_lets_go_of_its_inputs() {
 }
 
 #[test]
-fn so_does_one_whose_members_were_refused_or_hung_up_or_had_unequal_times() {
+fn under_parm_a_group_lets_go_of_its_inputs_however_its_members_ended() {
     let mut h = Harness::new(Policy::Parm, 10, 5);
     h.query_with(1, |query| query.deadline = query.deadline + Duration::from_secs(5));
     h.query(10);

@@ -97,19 +97,19 @@ fn good_groups_do_not_hide_that_the_reconstructions_which_are_served_are_wrong()
 }
 
 #[test]
-fn nor_do_they_where_the_lost_jobs_never_run() {
+fn wrong_reconstructions_are_withheld_though_the_lost_jobs_never_run() {
     assert_withheld_where_lost_jobs_never_run(false);
 }
 
 #[test]
-fn nor_where_their_checks_are_turned_away_too() {
+fn wrong_reconstructions_are_withheld_though_their_checks_are_rejected_too() {
     assert_withheld_where_lost_jobs_never_run(true);
 }
 
-fn assert_withheld_where_lost_jobs_never_run(nor_do_checks: bool) {
+fn assert_withheld_where_lost_jobs_never_run(are_checks_rejected: bool) {
     let h = &mut Harness::new(Policy::Coded, 12, 6);
     h.warm_up(32);
-    h.shows_checks = nor_do_checks;
+    h.shows_checks = are_checks_rejected;
     for group in 0..3000 {
         std::mem::take(&mut h.sent).iter().for_each(|sent| h.turn_away(sent));
         let start = h.now_ms();
@@ -196,7 +196,7 @@ fn one_in_four(crashes: usize) -> impl Fn(i64) -> Loss {
 }
 
 #[test]
-fn nor_where_each_lost_job_was_on_a_server_that_crashed() {
+fn wrong_reconstructions_are_withheld_though_each_lost_job_was_on_a_server_that_crashed() {
     for policy in [Policy::Coded, Policy::Parm] {
         let h = &mut warm(policy);
         let first = rebuilt_after_crashes(h, 0..3000, 1, one_in_four(1));

@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use tailcut_core::frontend::*;
 use tailcut_core::protocol::{
-    Class, DropReason, Job, JobId, Load, Opening, RanOn, RecheckId, ToFrontend, ToServer, Update,
+    Class, DropReason, Job, JobId, Load, Opening, RanOn, RecheckId, Sharing, ToFrontend, ToServer,
+    Update,
 };
 use tailcut_core::{Code, Digest, Fingerprint, ParitySize, Rebuilt, Role, SizeId, Time};
 
@@ -195,7 +196,7 @@ impl Harness {
         harness
     }
 
-    /// The same in a fleet of these `frontends`, of which it is "f".
+    /// The frontend "f", in a fleet of these `frontends`.
     pub fn among(frontends: &[&str], policy: Policy, servers: usize, racks: usize) -> Self {
         Self::seeded(1, frontends, policy, servers, racks)
     }
@@ -292,7 +293,15 @@ impl Harness {
         let (queued, ran) = (Duration::ZERO, self.now - (sent.job.sent_at + self.round_trip));
         self.tell(
             sent.link,
-            Update::Done { job: sent.job.id, bundle, output, queued, ran, ran_on },
+            Update::Done {
+                job: sent.job.id,
+                bundle,
+                output,
+                queued,
+                ran,
+                ran_on,
+                sharing: Sharing::NONE,
+            },
         );
     }
 
@@ -423,7 +432,7 @@ impl Harness {
                     self.tell(link, Update::Heartbeat);
                 }
             }
-            if self.frontend.next_tick().is_some_and(|tick| tick <= self.now) {
+            while self.frontend.next_tick().is_some_and(|tick| tick <= self.now) {
                 self.handle(Event::Tick);
             }
         }

@@ -165,6 +165,7 @@ impl Fleet {
                     server::Action::Stop { lane } => {
                         (lane, STOPS_WITHIN.mul_f64(self.rng.random()), Err(DropReason::Cancelled))
                     }
+                    server::Action::Resize { .. } => unreachable!("no job can be shared"),
                     server::Action::Send { peer, message } => {
                         let (to, link, _) = self.links[peer.0 as usize];
                         self.to_frontends.push((to, Event::Message { link, message }));
@@ -208,7 +209,7 @@ fn a_slow_model_has_answers_though_a_quick_one_overloads_the_servers() {
 }
 
 #[test]
-fn a_slow_model_makes_way_for_one_whose_queries_only_another_frontend_sees() {
+fn a_slow_model_defers_to_one_whose_queries_only_another_frontend_sees() {
     let fleet = &mut Fleet { are_apart: true, ..Fleet::new(6, 190.0, 1) };
     fleet.run([0.0, 0.5], 10);
     fleet.run([QUICK_SHARE, 0.0], 2);
@@ -228,7 +229,7 @@ fn a_trickle_of_quick_queries_does_not_keep_background_jobs_from_ending() {
 }
 
 #[test]
-fn nor_do_their_copies_and_groups_hold_up_a_slow_batch() {
+fn the_copies_and_groups_of_quick_queries_do_not_hold_up_a_slow_batch() {
     for slow_priority in [Priority::LIVE, Priority::BACKGROUND] {
         let (takes_ms, deadlines) = ([0.1, 150.0], [DEADLINES[0], Duration::from_secs(5)]);
         let fleet = &mut Fleet { takes_ms, deadlines, slow_priority, ..Fleet::new(3, 150.0, 1) };
@@ -244,7 +245,7 @@ fn nor_do_their_copies_and_groups_hold_up_a_slow_batch() {
 }
 
 #[test]
-fn nor_do_quick_queries_that_often_come_together() {
+fn quick_queries_that_often_come_together_do_not_keep_background_jobs_from_ending() {
     let (takes_ms, slow_priority) = ([1.5, 120.0], Priority::BACKGROUND);
     let deadlines = [DEADLINES[0], Duration::from_secs(3)];
     let fleet = &mut Fleet { takes_ms, deadlines, slow_priority, ..Fleet::new(3, 120.0, 1) };
@@ -254,7 +255,7 @@ fn nor_do_quick_queries_that_often_come_together() {
 }
 
 #[test]
-fn nor_do_they_keep_jobs_of_seconds_from_ending() {
+fn quick_queries_do_not_keep_background_jobs_of_seconds_from_ending() {
     let (takes_ms, slow_priority) = ([0.1, 2000.0], Priority::BACKGROUND);
     let deadlines = [DEADLINES[0], Duration::from_secs(15)];
     let fleet = &mut Fleet { takes_ms, deadlines, slow_priority, ..Fleet::new(3, 2000.0, 1) };
@@ -263,7 +264,7 @@ fn nor_do_they_keep_jobs_of_seconds_from_ending() {
 }
 
 #[test]
-fn a_query_that_makes_way_still_stops_background_work() {
+fn a_deferred_query_still_stops_background_work() {
     let (takes_ms, slow_priority) = ([75.0, 2000.0], Priority::BACKGROUND);
     let deadlines = [600, 60_000].map(Duration::from_millis);
     let fleet = &mut Fleet { takes_ms, deadlines, slow_priority, ..Fleet::new(2, 2000.0, 1) };
@@ -282,7 +283,7 @@ fn two_frontends_do_not_take_the_last_two_lanes_at_once() {
 }
 
 #[test]
-fn a_slow_model_makes_way_at_a_lower_priority_too() {
+fn a_slow_model_defers_at_a_lower_priority_too() {
     let fleet = &mut Fleet { slow_priority: Priority::of_triton(2), ..Fleet::new(6, 190.0, 1) };
     fleet.run([0.0, 0.5], 10);
     fleet.run([QUICK_SHARE, 0.0], 2);

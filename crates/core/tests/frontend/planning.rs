@@ -14,6 +14,8 @@ use crate::harness::{DEADLINE_MS, Harness, Multiply, Outcome, Sent, sizes};
 pub struct Stream {
     pub h: Harness,
     query_ms: f32,
+    /// Jobs take up to this share more or less than is usual.
+    spread: f32,
     parity_time: fn(usize) -> f32,
     next_input: i64,
     frozen: Vec<LinkId>,
@@ -27,11 +29,20 @@ pub const ACCELERATOR: fn(usize) -> f32 = |_| 1.1;
 impl Stream {
     /// The bundle was always measured on a CPU.
     pub fn new(query_ms: f32, parity_time: fn(usize) -> f32, load: Load) -> Self {
+        Self::uneven((query_ms, 0.0), parity_time, load)
+    }
+
+    pub fn uneven(
+        (query_ms, spread): (f32, f32),
+        parity_time: fn(usize) -> f32,
+        load: Load,
+    ) -> Self {
         let mut h = Harness::new(Policy::Auto, 16, 8);
         (h.versions[0], h.load) =
             (Arc::new(Multiply { sizes: sizes(CPU), ..Multiply::new(1) }), load);
         let (frozen, running, started) = (Vec::new(), Vec::new(), Vec::new());
-        let mut stream = Self { h, query_ms, parity_time, next_input: 1, frozen, running, started };
+        let mut stream =
+            Self { h, query_ms, spread, parity_time, next_input: 1, frozen, running, started };
         stream.play(3000);
         stream.started.clear();
         stream
@@ -63,6 +74,7 @@ impl Stream {
                 Role::Model => 1.0,
                 Role::Parity(size) => (self.parity_time)(size.index() + 1),
             };
+            let time = time * (1.0 + self.spread * ((sent.job.id.0 % 9) as f32 / 4.0 - 1.0));
             let end = sent.job.sent_at + Duration::from_secs_f32(time * self.query_ms / 1e3);
             end.as_nanos() / 1_000_000 <= self.h.now_ms() && !self.frozen.contains(&sent.link)
         };

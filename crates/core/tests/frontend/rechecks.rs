@@ -8,7 +8,7 @@ use std::time::Duration;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg32;
 use tailcut_core::Code;
-use tailcut_core::frontend::{Claim, Event, FencedServer, Fences, Policy, ServerId};
+use tailcut_core::frontend::{Claim, Event, FencedServer, Fences, Policy, Refusal, ServerId};
 use tailcut_core::protocol::{Class, RecheckId, Tag, Update};
 
 use crate::harness::{Harness, Multiply, Outcome, Sent, ring_of};
@@ -107,7 +107,7 @@ fn a_server_that_is_still_wrong_answers_no_client_however_it_comes_back() {
 }
 
 #[test]
-fn it_serves_again_only_if_it_is_always_right_on_that_very_input() {
+fn a_contradicted_server_serves_again_only_if_it_is_always_right_on_the_disputed_input() {
     for class in CLASSES {
         let (h, input) = &mut contradicted(5, class, ODD);
         let mut runs = 0;
@@ -297,7 +297,7 @@ fn a_minority_that_is_wrong_alike_costs_no_sound_server() {
 }
 
 #[test]
-fn nor_does_it_while_sound_ones_give_no_output() {
+fn a_wrong_minority_costs_no_sound_server_while_the_sound_ones_give_no_output() {
     let h = &mut fleet(5, Some(CPU));
     for input in 1000..21_000 {
         h.query(input);
@@ -461,7 +461,7 @@ fn a_wrong_server_that_is_alone_in_its_class_is_found() {
 }
 
 #[test]
-fn it_serves_again_if_a_fresh_load_mends_it() {
+fn a_wrong_server_alone_in_its_class_serves_again_if_a_fresh_load_mends_it() {
     for h in &mut fleets_with_a_lone_server() {
         while h.accused.is_empty() {
             serve(h, 1, is_odd);
@@ -528,4 +528,60 @@ fn a_query_whose_last_server_is_contradicted_goes_back_to_one_that_had_no_room()
     h.handle(Event::Suspects(contradicted(5, None, wrong).0.shared));
     end_jobs(h, &mut |server, _| server == wrong);
     assert_eq!(h.outcome(7), Some(&Outcome::Exact(7)));
+}
+
+/// Two servers differ, and a third has joined. Each ends its jobs in order, at a pace of its own, and
+/// turns away some of those that will not wait for long.
+#[test]
+fn no_query_is_refused_while_a_third_server_settles_a_tie() {
+    for (policy, seed) in [Policy::Plain, Policy::Auto]
+        .into_iter()
+        .flat_map(|it| (0..300).map(move |seed| (it, seed)))
+    {
+        let (h, rng) = (&mut fleet_of(policy, &[Some(CPU); 3]), &mut Pcg32::seed_from_u64(seed));
+        h.list(&[0, ODD]);
+        serve(h, 300, is_odd);
+        h.list(&[0, 1, ODD]);
+        h.run_until(h.now_ms() + 100, &[]);
+        for (batch, rows) in (0..3).map(|it| (it, 97 * it as i64..97 * (it as i64 + 1))) {
+            for row in rows.clone() {
+                h.query_with(row, |query| {
+                    (query.batch, query.exact_only) = (Some(batch), true);
+                    query.deadline = query.deadline + Duration::from_secs(20);
+                });
+            }
+            while rows.clone().any(|row| h.outcome(row).is_none()) {
+                h.run_until(h.now_ms() + u64::from(rng.random_ratio(1, 10)), &[]);
+                let server = rng.random_range(0..3);
+                let Some(first) = h.sent.iter().position(|it| it.server == server) else {
+                    continue;
+                };
+                let sent = h.sent.remove(first);
+                if sent.job.patience < Duration::from_secs(1) && rng.random_ratio(1, 4) {
+                    h.turn_away(&sent);
+                } else {
+                    let factor = if server == ODD { 2 } else { 1 };
+                    h.reply(&sent, sent.job.bundle, factor * sent.job.input);
+                }
+            }
+            for row in rows {
+                assert_eq!(h.outcome(row), Some(&Outcome::Exact(row)), "{policy}, seed {seed}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_query_goes_back_to_a_server_that_had_no_room_if_the_others_have_gone_meanwhile() {
+    let h = &mut fleet(2, None);
+    h.warm_up(1);
+    h.query(7);
+    let full = h.sent.pop().unwrap();
+    h.dead.push(1 - full.server);
+    h.restart(1 - full.server);
+    h.turn_away(&full);
+    let again = h.sent.pop().expect("it was refused");
+    assert!(again.job.patience > full.job.patience);
+    h.turn_away(&again);
+    assert_eq!(h.outcome(7), Some(&Outcome::Refused(Refusal::Overloaded)));
 }

@@ -53,7 +53,7 @@ fn a_job_that_was_sent_ahead_to_a_paused_server_is_sent_to_another_in_time() {
 }
 
 #[test]
-fn background_work_does_not_wait_for_a_paused_server() {
+fn background_work_does_not_wait_for_a_paused_server_whose_link_is_opened_afresh() {
     let h = &mut on_cpus(16);
     h.warm_up(10);
     patient(h, 5, Priority::BACKGROUND);
@@ -61,6 +61,8 @@ fn background_work_does_not_wait_for_a_paused_server() {
     h.run_until(h.now_ms() + 200, &paused);
     h.answer(5);
     assert_eq!(h.outcome(5), Some(&Outcome::Exact(5)));
+    h.run_until(h.now_ms() + 3000, &paused);
+    assert_eq!(h.disconnected.len(), paused.len());
 }
 
 #[test]
@@ -195,7 +197,7 @@ fn a_member_of_a_group_that_has_time_to_run_again_is_not_rebuilt() {
 }
 
 #[test]
-fn nor_is_it_under_coded() {
+fn under_coded_a_member_of_a_group_that_has_time_to_run_again_is_not_rebuilt() {
     let h = &mut Harness::new(Policy::Coded, 8, 8);
     h.warm_up_with(100, 10);
     for input in 1..=4 {
@@ -348,7 +350,7 @@ fn a_patient_query_that_comes_late_in_a_pause_of_every_server_waits_for_them() {
 }
 
 #[test]
-fn so_does_one_that_comes_once_the_kernel_has_given_up_on_them_but_not_for_ever() {
+fn a_patient_query_waits_for_unreachable_servers_but_not_for_ever() {
     let h = &mut Harness::new(Policy::Resend, 2, 2);
     let links = Vec::from_iter(h.servers.keys().copied());
     h.dead = vec![0, 1];

@@ -1,6 +1,5 @@
 //! Bundles' files: in the bundle store, and in a node's cache.
 
-mod aws;
 mod cache;
 mod small_files;
 mod storage;

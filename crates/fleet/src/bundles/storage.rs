@@ -108,7 +108,7 @@ impl BundleStore {
                 // Nodes retry for ever by themselves, and should report trouble soon.
                 let retry_timeout = Duration::from_secs(10);
                 let retry = RetryConfig { max_retries: 3, retry_timeout, ..Default::default() };
-                let s3 = super::aws::s3_builder()?
+                let s3 = tailcut_objects::s3_builder()?
                     .with_bucket_name(bucket)
                     .with_retry(retry)
                     .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), "7days");

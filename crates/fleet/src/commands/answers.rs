@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use anyhow::{Result, ensure};
-use tailcut_bundle::{Bundle, Processor};
+use tailcut_bundle::Bundle;
 
 use super::common::block_on;
 use super::deploy::deploy_to;
@@ -23,8 +23,8 @@ pub struct Args {
     store: StoreArgs,
 }
 
-/// `record` gives a bundle known answers that servers with those processors can reproduce.
-pub fn run(args: Args, record: impl Fn(&Bundle, &[Processor]) -> Result<Bundle>) -> Result<()> {
+/// `record` gives a bundle known answers that servers of those platforms can reproduce.
+pub fn run(args: Args, record: impl Fn(&Bundle, &[String]) -> Result<Bundle>) -> Result<()> {
     let address = args.store.address();
     let read = async {
         let store = address.open_existing()?;
@@ -56,7 +56,7 @@ pub fn run(args: Args, record: impl Fn(&Bundle, &[Processor]) -> Result<Bundle>)
             if target.is_none() && stored.answers().is_some_and(|it| it.are_binding) {
                 return Ok("keeps its known answers");
             }
-            let bundle = record(&stored, &Report::processors_of(model, &nodes))?;
+            let bundle = record(&stored, &Report::platforms_of(model, &nodes))?;
             block_on(async { deploy_to(&*address.open()?, &address, &bundle, None, false).await })?;
             anyhow::Ok("has new known answers")
         };
@@ -72,9 +72,9 @@ pub fn run(args: Args, record: impl Fn(&Bundle, &[Processor]) -> Result<Bundle>)
     Ok(())
 }
 
-/// For a `deploy` of this bundle: the processors of its servers. `None` if it is to keep the known
+/// For a `deploy` of this bundle: the platforms of its servers. `None` if it is to keep the known
 /// answers that some of them serve by, since to deploy it again must not change its scores.
-pub fn servers_to_record_for(address: &Address, bundle: &Bundle) -> Result<Option<Vec<Processor>>> {
+pub fn servers_to_record_for(address: &Address, bundle: &Bundle) -> Result<Option<Vec<String>>> {
     block_on(async {
         let (store, manifest) = (address.open()?, bundle.manifest());
         let (models, nodes) = (Model::list(&*store).await?, Report::list(&*store).await?);
@@ -88,7 +88,7 @@ pub fn servers_to_record_for(address: &Address, bundle: &Bundle) -> Result<Optio
         {
             return Ok(None);
         }
-        Ok(Some(Report::processors_of(&manifest.model, &nodes)))
+        Ok(Some(Report::platforms_of(&manifest.model, &nodes)))
     })
 }
 

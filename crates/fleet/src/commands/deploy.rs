@@ -9,9 +9,11 @@ use tailcut_core::frontend::Config;
 
 use super::common::{block_on, wait_for_nodes};
 use super::durable::{catch_up, refusal};
-use super::{interface, refill};
+use super::interface::{self, Interfaces};
+use super::refill;
 use crate::bundles::BundleStore;
 use crate::files::create_dir_durably;
+use crate::hints::complete;
 use crate::records::{
     Contents, Defaults, LedgerError, Model, Reconciler, Report, Settings, Transaction, Version,
 };
@@ -22,11 +24,13 @@ use crate::{bundles, timing};
 
 /// How long `deploy` waits for the nodes to load a version that serves at once.
 const FIRST_LOAD: Duration = Duration::from_secs(8);
+const MAY_BREAK_CLIENTS: &str = "if any client minds that, deploy it under another model name";
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
     /// A folder written by `tailcut train`, whose manifest names the model and the version. Or an
-    /// ONNX file, `hf://OWNER/NAME` or a model's folder, which is served with no parity
+    /// ONNX file, `hf://OWNER/NAME` or a model's folder, which is served with no parity. A file or a
+    /// folder may be `s3://BUCKET/KEY`
     #[arg(value_name = "BUNDLE|MODEL.onnx")]
     pub bundle: PathBuf,
     #[command(flatten)]
@@ -73,6 +77,14 @@ impl Args {
     }
 }
 
+impl Version {
+    /// The folder or the address of its bundle's files.
+    pub fn place(&self, store: &Address) -> Option<String> {
+        let location = bundles::location(self.stored_in.as_deref(), store).ok()?;
+        Some(format!("{}/{}", location.trim_end_matches('/'), self.digest))
+    }
+}
+
 /// The digest of this manifest's version, and whether its model is a classifier that gives logits.
 pub fn stored_among(models: &[Model], manifest: &Manifest) -> (Option<String>, bool) {
     let model = models.iter().find(|model| model.name == manifest.model);
@@ -81,7 +93,8 @@ pub fn stored_among(models: &[Model], manifest: &Manifest) -> (Option<String>, b
 }
 
 /// Stores the `bundle` that was made of what the arguments name. One inference `took` that long here.
-pub fn run(args: Args, bundle: Bundle, took: Option<Duration>) -> Result<()> {
+/// See [`Timing::remedy`] for `source`.
+pub fn run(args: Args, bundle: Bundle, took: Option<Duration>, source: &[String]) -> Result<()> {
     let (address, place) = (args.store.address(), args.store.bundle_store.as_deref());
     if args.leaves_alone(&bundle.manifest().model)? {
         return Ok(());
@@ -101,31 +114,49 @@ pub fn run(args: Args, bundle: Bundle, took: Option<Duration>) -> Result<()> {
         eprintln!("{level}: it serves exact answers only, and spends nothing on parity: {why}");
     }
     if let Some(took) = took
-        && let Err(error) = block_on(compare_with_deadline(&args, &bundle, took))
+        && let Err(error) = block_on(compare_with_deadline(&args, &bundle, took, source))
     {
         eprintln!("warning: cannot read its deadline: {error:#}");
     }
     if model.current != *version {
-        println!("to serve it, run `tailcut rollout start {version} --model {name}`");
+        say_how_to_serve(&model, version);
     } else if let Err(error) = block_on(warn_of_trouble(&args.store.address(), &model)) {
         eprintln!("warning: cannot tell whether the nodes have loaded it: {error:#}");
     }
     Ok(())
 }
 
-async fn compare_with_deadline(args: &Args, bundle: &Bundle, took: Duration) -> Result<()> {
+fn say_how_to_serve(model: &Model, version: &str) {
+    let start = format!("tailcut rollout start {version} --model {}", model.name);
+    let say = |advice: String| println!("{}", complete(&advice));
+    if let Err(change) = Interfaces::default().check(model, version, MAY_BREAK_CLIENTS) {
+        eprintln!("warning: {change}");
+        return say(format!("to serve it all the same, run `{start} --new-tensors`"));
+    }
+    say(format!("to serve it, run `{start}`"));
+    say(format!("to compare its answers first, run `{start} --mirror`"));
+}
+
+async fn compare_with_deadline(
+    args: &Args,
+    bundle: &Bundle,
+    took: Duration,
+    source: &[String],
+) -> Result<()> {
     let manifest = bundle.manifest();
     let settings = Settings::of(&*args.store.address().open()?, &manifest.model).await?;
     let timing = Timing {
         inference_ms: took.as_secs_f64() * 1e3,
         deadline_ms: settings.defaults.deadline_ms().unwrap_or(Defaults::DEADLINE_MS),
-        int8_time: manifest.int8_time(),
     };
     eprintln!("note: on one core here, the model {timing}");
     if !timing.fits() {
         let flag = timing::configure_deadline(&manifest.model);
-        let remedy = timing.remedy(&timing::in_int8(&args.bundle), &flag);
-        eprintln!("hint: unless your servers are quicker or your requests have longer, {remedy}");
+        let remedy = complete(&timing.remedy(&manifest.model, source, &flag));
+        eprintln!("hint: {}", timing::beside_sharing(&remedy));
+        if settings.defaults.deadline_ms().is_none() {
+            eprintln!("note: ignore that if your frontends have a longer `--deadline-ms`");
+        }
     }
     Ok(())
 }
@@ -145,7 +176,8 @@ async fn warn_of_trouble(store: &Address, model: &Model) -> Result<()> {
     }
     let loading = nodes.iter().filter(|node| !has_tried(node)).count();
     if loading > 0 {
-        eprintln!("note: {loading} of the nodes are still loading it; see `tailcut status`");
+        let advice = complete("see `tailcut status`");
+        eprintln!("note: {loading} of the nodes are still loading it; {advice}");
     }
     Ok(())
 }
@@ -155,7 +187,7 @@ pub async fn deploy(store: &Address, bundle: &Bundle, bundle_store: Option<&str>
     deploy_to(&*store.open()?, store, bundle, bundle_store, false).await
 }
 
-/// The same, on a store that is open. Only a `refill` goes to a place that lacks what it was given.
+/// [Deploys](deploy) to a store that is open. Only a `refill` goes to a place that lacks what it was given.
 pub async fn deploy_to(
     store: &dyn Store,
     address: &Address,
@@ -228,6 +260,10 @@ pub async fn deploy_to(
         // A place that another `deploy` has named meanwhile beats one that we only remembered.
         if bundle_store.is_some() || as_read.is_some_and(|it| it.stored_in == entry.stored_in) {
             *entry = Version { waives_answers: answers.is_none(), answers, ..version.clone() };
+        }
+        // Many hosts refill their own copies at once, and each write would make all others try again.
+        if refill && transaction.model()?.as_ref() == Some(&model) {
+            return Ok(model);
         }
         if let Some(model) = transaction.write_model(model).await? {
             return Ok(model);
@@ -323,8 +359,8 @@ fn check_unused(transaction: &Transaction, bundle: &Bundle) -> Result<()> {
         taken == digest,
         "version `{version}` of `{model}` is already another bundle ({taken:.12}, not {digest:.12}), \
          and a name is never reused, even after `undeploy`, since clients and logs go by it\n\
-         hint: give this one another name: `--version {version}.1` for an ONNX file, or `version` in \
-         a bundle's manifest.json"
+         hint: give this one another name: `--version {version}.1` for a model, or `version` in a \
+         bundle's manifest.json"
     );
     Ok(())
 }

@@ -165,7 +165,8 @@ pub fn run(args: Args) -> Result<()> {
         _ => IfDown::Refuse,
     };
     standby::behind(&*store, &target.store, target.model.as_deref(), goes_on, async {
-        println!("{}", durable::run(&*store, &target.store, if_down, args.apply(&*store)).await?);
+        let outcome = durable::run(&*store, &target.store, if_down, args.apply(&*store)).await?;
+        println!("{}", crate::hints::complete(&outcome));
         Ok(())
     })
 }
@@ -382,7 +383,13 @@ async fn give(order: &Order, store: &dyn Store) -> Result<String> {
         "the rollout is held by another order, and version {current} is still serving\n\
          hint: see `tailcut status`; `tailcut rollout promote` goes on to version {goal}"
     );
-    Ok(format!("{name}: {line}"))
+    let next = match order.holds() && is_under_way {
+        true => {
+            format!("\nto give it all the traffic, run `tailcut rollout promote --model {name}`")
+        }
+        false => String::new(),
+    };
+    Ok(format!("{name}: {line}{next}"))
 }
 
 /// When the mirror began, if there is one that no order has ended yet.

@@ -11,7 +11,7 @@ use tokio::sync::{broadcast, watch};
 use tokio::task::{AbortHandle, spawn_blocking};
 use tokio::time::sleep;
 
-use super::context::Context;
+use super::context::{Context, Peers};
 use crate::backoff::{Backoff, jittered};
 use crate::processes::{Liveness, ProcessRecord, Processes, ROUND, key_of_end, remove};
 use crate::records::{Kind, Member};
@@ -25,16 +25,6 @@ const SWEEP_EVERY: Duration = Duration::from_secs(120);
 /// About this many frontends watch each server, and more in a small fleet.
 const WATCHERS: usize = 6;
 const LEAST_WATCHED: usize = 32;
-
-/// The members, as one frontend sees them.
-#[derive(Clone, Default)]
-pub struct Peers {
-    /// The servers that it routes to.
-    pub routed: Vec<Member>,
-    /// These two are of those that have a lease.
-    pub servers: Vec<Member>,
-    pub frontends: usize,
-}
 
 pub fn sweep_interval(session: &Session) -> Duration {
     SWEEP_EVERY + 8 * session.layout().check_interval()

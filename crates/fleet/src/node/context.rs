@@ -6,12 +6,11 @@ use std::sync::Arc;
 use tailcut_secure::Dialer;
 use tokio::sync::{Notify, watch};
 
-use super::cleanup::Peers;
 use super::host::Host;
 use super::ring::Placements;
 use super::view::View;
 use crate::processes::Quorum;
-use crate::records::{Announcement, Epoch, Report, Vouched};
+use crate::records::{Announcement, Epoch, Member, Report, Vouched};
 use crate::session::{Registered, Session};
 
 pub struct Context {
@@ -34,6 +33,8 @@ pub struct Context {
     pub vouched: watch::Sender<Vouched>,
     /// What the host was last told.
     pub announced: watch::Sender<Announcement>,
+    /// It has a receiver for each version that has been fetched and is on its first try to load.
+    pub first_loads: watch::Sender<()>,
 }
 
 impl Context {
@@ -46,7 +47,7 @@ impl Context {
         let report = watch::Sender::new(Report::new(session.me.clone()));
         let (host, (view, has_read, applied, rank, has_ring)) =
             (Box::new(host), Default::default());
-        let (peers, quorum, vouched, announced) = Default::default();
+        let (peers, quorum, vouched, announced, first_loads) = Default::default();
         Self {
             session,
             host,
@@ -62,6 +63,7 @@ impl Context {
             quorum,
             vouched,
             announced,
+            first_loads,
         }
         .into()
     }
@@ -74,6 +76,16 @@ pub struct Applied {
     /// The models that have a rollout.
     pub rolling_out: BTreeSet<String>,
     pub placements: Placements,
+}
+
+/// The members, as one frontend sees them.
+#[derive(Clone, Default)]
+pub struct Peers {
+    /// The servers that it routes to.
+    pub routed: Vec<Member>,
+    /// All the servers, and the number of frontends, that have a lease.
+    pub servers: Vec<Member>,
+    pub frontends: usize,
 }
 
 /// Wakes the receivers only if the value is another.

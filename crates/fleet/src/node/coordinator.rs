@@ -15,7 +15,9 @@ use super::cleanup::sweep_interval;
 use super::context::Context;
 use super::view::View;
 use crate::processes::{Processes, ROUND, parse_or_default, read_round};
-use crate::records::{CELL_KEYS, FleetSize, Kind, Layout, Member, cells, checksum, layout};
+use crate::records::{
+    CELL_KEYS, FleetSize, Kind, Layout, Member, add_missing_checksums, cells, layout,
+};
 use crate::server_link::push;
 use crate::store::{Entries, MOST_WRITES, Section, Store};
 
@@ -49,7 +51,7 @@ impl Coordinator {
         let store = &*self.context.session.store;
         let mut changes = store.changes();
         while changes.changed().await.is_ok() {
-            if let Err(error) = checksum::add_missing(store).await {
+            if let Err(error) = add_missing_checksums(store).await {
                 tracing::debug!("cannot add checksums: {error:#}");
             }
             sleep(LONGEST_REST).await;

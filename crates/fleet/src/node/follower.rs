@@ -18,8 +18,8 @@ use super::trials::Trials;
 use super::view::View;
 use crate::records::{Kind, Model, ModelSummary, Placement, Report, Version};
 
-/// How long a starting node that can serve one model waits for the others. A rolling restart should
-/// not outrun a model that is merely large, and one that hangs must not keep the node out.
+/// How long a starting node that can serve one model waits for the others before it joins. One that
+/// hangs must not keep the node out.
 const WAIT_FOR_OTHER_MODELS: Duration = Duration::from_secs(10);
 /// Time for the loads that a change began to pin their bundles, and for those it ended to let go.
 const SWEEP_AFTER: Duration = Duration::from_secs(1);
@@ -130,8 +130,9 @@ impl Follower {
         self.sweep_cache();
     }
 
+    /// The report's copy of the findings may be a moment behind.
     fn count_lost_backends(&mut self) {
-        self.trials.count_lost_backends(self.context.report.borrow().findings.lost_backends);
+        self.trials.count_lost_backends(self.context.host.findings().borrow().lost_backends);
     }
 
     fn load_live_versions(&mut self) {

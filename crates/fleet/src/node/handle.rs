@@ -68,10 +68,18 @@ impl NodeArgs {
 /// Dropping it stops the thread without a word to the store, as a crash would.
 pub struct Node {
     context: Arc<Context>,
-    /// It ends once no frontend is awaited.
-    contact: JoinHandle<()>,
+    /// See [`become_ready`].
+    readiness: JoinHandle<()>,
     _stop: watch::Sender<()>,
     _held: LivenessGuard,
+}
+
+/// Ends once the node has joined, no frontend is awaited, and it has tried to load all that it has
+/// fetched. It serves its quick models meanwhile. A fetch may hang, so none is waited for (journal 4451).
+async fn become_ready(context: Arc<Context>) {
+    contact::await_frontend(context.clone()).await;
+    let _ = context.registered.clone().wait_for(|now| now.state == JoinState::Joined).await;
+    context.first_loads.closed().await;
 }
 
 impl Node {
@@ -109,7 +117,7 @@ impl Node {
         runtime.spawn(vital(report_findings(context.clone())));
         runtime.spawn(vital(registration.keep(inputs)));
         runtime.spawn(cleanup::retire_predecessors(session.store.clone(), handles));
-        let contact = runtime.spawn(vital(contact::await_frontend(context.clone())));
+        let readiness = runtime.spawn(vital(become_ready(context.clone())));
         runtime.spawn(vital(sync::follow_store(context.clone(), declare)));
         runtime.spawn(vital(orders::reconcile(context.clone(), bundle_store)));
         runtime.spawn(vital(Follower::new(loader).run()));
@@ -132,7 +140,7 @@ impl Node {
             runtime.spawn(vital(cleanup::sweep_servers(session)));
         }
         run_until_dropped(runtime, &stop)?;
-        Ok(Self { context, contact, _stop: stop, _held: held })
+        Ok(Self { context, readiness, _stop: stop, _held: held })
     }
 
     /// Waits until the node has caught up with the store and is registered there.
@@ -140,9 +148,9 @@ impl Node {
         self.reach(JoinState::Joined).await;
     }
 
-    /// Whether it has joined, and a frontend has got through to it, or there was none to wait for.
+    /// Whether a rolling update may go on to the next server.
     pub fn is_ready(&self) -> bool {
-        self.context.registered.borrow().state == JoinState::Joined && self.contact.is_finished()
+        self.context.registered.borrow().state == JoinState::Joined && self.readiness.is_finished()
     }
 
     /// Tells frontends to forget this node now, instead of when they tire of its silence.

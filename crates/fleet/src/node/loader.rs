@@ -93,7 +93,10 @@ impl Loader {
         }
         let (mut backoff, mut reasons) = (Backoff::default(), None::<(Instant, Duration)>);
         loop {
-            let error = match self.try_once(version, urgent).await {
+            // A try that failed for the network's or the disk's sake has not tried the bundle.
+            let is_first =
+                matches!(*attempts.borrow(), None | Some(Err(Problem { fatal: false, .. })));
+            let error = match self.try_once(version, urgent, is_first).await {
                 Ok(bundle) => {
                     attempts.send_replace(Some(Ok(bundle.clone())));
                     self.tried.notify_one();
@@ -158,7 +161,7 @@ impl Loader {
     }
 
     fn needs_witnesses(&self, bundle: &Bundle) -> bool {
-        let is_held_to_others = self.context.session.me.processor().is_some();
+        let is_held_to_others = self.context.session.me.platform().is_some();
         is_held_to_others && bundle.needs_a_precedent() && bundle.answers().is_none()
     }
 
@@ -184,19 +187,25 @@ impl Loader {
         fetch_apart(gives_way, fetch).await
     }
 
-    async fn try_once(&self, version: &Version, urgent: bool) -> Result<Arc<Bundle>> {
+    async fn try_once(
+        &self,
+        version: &Version,
+        urgent: bool,
+        is_first: bool,
+    ) -> Result<Arc<Bundle>> {
         let digest = &version.digest;
         check_name(digest)?;
         let context = self.context.clone();
         let gives_way = spawn_blocking(move || context.host.gives_way(urgent)).await?;
         let bundle = self.fetch(version, gives_way).await?;
+        let _counted = is_first.then(|| self.context.first_loads.subscribe());
         let (bundle, me) = (Arc::new(bundle), &self.context.session.me);
-        match me.processor().filter(|_| bundle.needs_a_precedent()) {
+        match me.platform().filter(|_| bundle.needs_a_precedent()) {
             Some(ours) => {
                 let load = |it| {
                     self.hand_over(Bundle::clone(&bundle).with_precedent(it).into(), gives_way)
                 };
-                self.precedents.follow(&self.context, (version, &bundle), &ours, load).await?;
+                self.precedents.follow(&self.context, (version, &bundle), ours, load).await?;
             }
             None => self.hand_over(bundle.clone(), gives_way).await?,
         }
@@ -324,12 +333,36 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn a_first_load_keeps_the_server_unready_though_its_first_fetch_failed() {
+        struct Slow(watch::Sender<bool>, Arc<tokio::sync::Mutex<()>>);
+        impl Host for Slow {
+            fn load(&self, _: &Arc<Bundle>, _: bool) -> Result<()> {
+                self.0.send_replace(true);
+                drop(self.1.blocking_lock());
+                Ok(())
+            }
+        }
+        let (stored, folder) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+        let (version, away) = (stored_version(stored.path()).await, folder.path().join("away"));
+        std::fs::rename(&stored, &away).unwrap();
+        let ((has_begun, mut begun), gate) = (watch::channel(false), Arc::default());
+        let loader = Arc::new(loader(folder.path(), Slow(has_begun, Arc::clone(&gate))));
+        let (_held_up, (sender, mut attempts)) = (gate.lock().await, watch::channel(None));
+        tokio::spawn(loader.clone().load(version, true, sender));
+        attempts.changed().await.unwrap();
+
+        std::fs::rename(&away, &stored).unwrap();
+        begun.changed().await.unwrap();
+        assert!(!loader.context.first_loads.is_closed());
+    }
+
+    #[tokio::test]
     async fn a_cache_that_is_deleted_during_a_load_says_nothing_against_the_bundle() {
         let folder = tempfile::tempdir().unwrap();
         let version = stored_version(folder.path()).await;
         for loses_cache in [false, true] {
             let loader = loader(folder.path(), Failing { loses_cache });
-            let error = loader.try_once(&version, true).await.err().unwrap();
+            let error = loader.try_once(&version, true, true).await.err().unwrap();
             assert_eq!(error.is::<BadBundle>(), !loses_cache, "{error}");
         }
     }

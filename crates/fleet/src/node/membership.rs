@@ -10,8 +10,7 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
-use super::cleanup::Peers;
-use super::context::{Context, publish};
+use super::context::{Context, Peers, publish};
 use super::roster::Roster;
 use super::{cleanup, ring, suspects};
 use crate::records::Kind;

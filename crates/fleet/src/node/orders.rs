@@ -11,6 +11,7 @@ use tokio::sync::watch;
 use tokio::time::sleep;
 
 use super::context::Context;
+use super::view::Recovery;
 use crate::backoff::Backoff;
 use crate::records::{Clusters, Contents, Ledger, Order, Reconciler, Recorded, StoreId, StoreKey};
 use crate::session::Session;
@@ -21,15 +22,6 @@ const TIME_TO_READ: Duration = Duration::from_secs(10);
 const HEAD_START: Duration = Duration::from_secs(2);
 /// Between the first frontend's tries to write to the ledger, which it may have no right to.
 const RECORD_EVERY: Duration = Duration::from_secs(60);
-
-/// What a node needs to put lost orders back.
-#[derive(Clone, Default)]
-pub struct Recovery {
-    /// That of the last store which had a bundle store, and where that is.
-    home: Option<(StoreKey, String)>,
-    /// What it had read from etcd before the loss.
-    remembered: Vec<Order>,
-}
 
 #[derive(Clone, Default)]
 enum Fetch {
@@ -47,7 +39,7 @@ pub struct Orders {
     /// By model, the furthest that we have seen etcd come.
     remembered: BTreeMap<String, Order>,
     home: Option<(StoreKey, String)>,
-    /// Those that we have been on, for when the ledger cannot say.
+    /// The etcd clusters that we have been on, for when the ledger cannot say.
     clusters: Clusters,
     connection: Connection,
     /// For which the ledger was last asked, with its store and its location.

@@ -205,7 +205,7 @@ mod tests {
     }
 
     #[test]
-    fn so_are_those_that_were_replaced_before_we_started_unless_they_answer() {
+    fn servers_that_were_replaced_before_we_started_are_forgotten_unless_they_answer() {
         let (mut roster, start) = ten_servers();
         count(&mut roster, [server(0)], start + SHORTEST_LEASE);
         let doubtful = roster.take_doubtful();

@@ -9,8 +9,7 @@ use tailcut_core::frontend::Suspect;
 use tokio::sync::watch;
 
 use self::kinds::Kinds;
-use super::cleanup::Peers;
-use super::context::{Context, publish};
+use super::context::{Context, Peers, publish};
 use crate::records::{FenceList, Lifts};
 use crate::store::Section;
 

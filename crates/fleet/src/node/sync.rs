@@ -107,7 +107,7 @@ pub async fn follow_pushes(context: Arc<Context>, pushes: Pushes) {
             let Some(key) = &known.key else { return };
             let signed = epochs.borrow_and_update().clone();
             let number = pushed.epoch.as_ref().map_or(known.number, |it| it.number);
-            let later = key.verify(&signed).filter(|it| it.number > number);
+            let later = key.verify::<Epoch>(&signed).filter(|it| it.number > number);
             pushed.epoch = later.or(pushed.epoch.take());
         };
         take_in(&mut pushed);

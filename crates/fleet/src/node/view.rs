@@ -13,10 +13,9 @@ use std::sync::LazyLock;
 
 use tokio::time::Instant;
 
-use super::orders::Recovery;
 use crate::records::{
-    Confirmed, Contents, Epoch, Model, Number, Placement, Settings, StoreId, StoreKey, Terms,
-    Version,
+    Confirmed, Contents, Epoch, Model, Number, Order, Placement, Settings, StoreId, StoreKey,
+    Terms, Version,
 };
 
 #[derive(Clone, Default)]
@@ -66,6 +65,15 @@ impl Pushed {
     pub fn has_ended(&self, model: &str, digest: &str) -> bool {
         self.epoch.as_ref().is_some_and(|it| it.has_ended(model, digest))
     }
+}
+
+/// What a node needs to put lost orders back.
+#[derive(Clone, Default)]
+pub struct Recovery {
+    /// The key of the last store that had a bundle store, and where that bundle store is.
+    pub home: Option<(StoreKey, String)>,
+    /// What it had read from etcd before the loss.
+    pub remembered: Vec<Order>,
 }
 
 impl View {

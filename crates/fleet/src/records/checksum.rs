@@ -2,17 +2,13 @@
 //!
 //! It is the last field of the value's JSON object, and covers the text before it. A release that does
 //! not know the field passes over it, and a value without one is read as it is until it is
-//! [given one](add_missing).
+//! [given one](super::missing_checksums).
 
 use anyhow::Result;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Map, Value};
 use sha2::{Digest, Sha256};
-
-use super::fences;
-use super::metadata::Metadata;
-use crate::store::{Section, Snapshot, Store};
 
 const DIGITS: usize = 16;
 
@@ -40,8 +36,8 @@ impl Checksum {
         }
     }
 
-    /// `None` if it has one, though that be damaged.
-    fn added_if_missing(&self, json: &str) -> Option<String> {
+    /// `None` if the value has a checksum already, even a damaged one.
+    pub(super) fn added_if_missing(&self, json: &str) -> Option<String> {
         let fields: Map<String, Value> = serde_json::from_str(json).ok()?;
         let has_one = fields.keys().any(|key| self.before.starts_with(&format!(r#","{key}":"#)));
         Some(self.add_to(json.trim().into())).filter(|new| !has_one && new != json.trim())
@@ -55,24 +51,6 @@ impl Checksum {
         let is_whole = parts.is_none_or(|(fields, digits)| digits_of(fields) == digits);
         serde_json::from_str(json).ok().filter(|_| is_whole)
     }
-}
-
-/// Gives one to each value that an earlier release wrote, and changes nothing else in it.
-pub(crate) async fn add_missing(store: &dyn Store) -> Result<()> {
-    // The fences go first, since in a secured fleet a node may write nothing else.
-    let fences = (Section::Suspects, store.list_some(Section::Suspects, fences::KEY, 1).await?);
-    let snapshot = store.snapshot().await?;
-    let durable = Snapshot::SECTIONS.into_iter().zip(snapshot.sections().map(Clone::clone));
-    for (section, entries) in Vec::from_iter([fences].into_iter().chain(durable)) {
-        for (key, old) in &entries {
-            let is_map = (section, &**key) == (Section::Metadata, Metadata::KEY);
-            let form = if is_map { Checksum::ENTRY } else { Checksum::FIELD };
-            if let Some(new) = form.added_if_missing(old) {
-                store.swap(section, key, Some(old), &new).await?;
-            }
-        }
-    }
-    Ok(())
 }
 
 fn digits_of(fields: &str) -> String {

@@ -28,7 +28,7 @@ impl LedgerKey {
 
 #[derive(Default)]
 pub(crate) struct Contents {
-    /// Those that can be read, as with `settings`.
+    /// Only the models that can be read. `settings` leaves out unreadable ones too.
     pub models: BTreeMap<String, Model>,
     pub settings: BTreeMap<String, Settings>,
     /// For each record that cannot be read, or whose settings cannot, the reason.

@@ -131,7 +131,7 @@ pub struct Announcement {
     /// A server's address and machine, as its member record has them or soon will.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub machine: Option<(ServerId, String)>,
-    /// All that it has read, since a wipe makes another. Release 0.4 does not say.
+    /// Every store that it has read, since a wipe makes another.
     #[serde(default)]
     pub(crate) stores: BTreeSet<StoreId>,
     pub(crate) epoch: Epoch,

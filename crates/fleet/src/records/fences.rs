@@ -28,7 +28,7 @@ const MOST_REMEMBERED: usize = 1024;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct FenceList {
     pub fences: Vec<Fence>,
-    /// A copy of the [`Lifts`], which release 0.4 goes by.
+    /// A copy of the [`Lifts`]. In a store of release 0.4 it is the only one.
     lifted: Vec<RecheckId>,
     #[serde(default, skip_serializing_if = "Accusations::is_empty")]
     pub accusations: Accusations,
@@ -43,7 +43,7 @@ pub struct Fence {
     pub machine: Option<String>,
     /// If not, the machine had too many of the fleet's servers, and only the one is kept out.
     pub whole_machine: bool,
-    /// Then these were the machine's other servers. Release 0.4 does not say.
+    /// The machine's other servers, if only the one is kept out. Fences that release 0.4 stored lack it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     neighbours: Option<Vec<String>>,
     /// The newcomer there that took the failed server's place, as a pod does under a new name.
@@ -68,7 +68,7 @@ struct Failure {
 }
 
 impl Fence {
-    /// The previous release names no machine, so the host in an address stands for one too.
+    /// A stored fence may name its machine by the host in an address.
     fn is_machine_of(&self, member: &Member) -> bool {
         self.machine.iter().any(|it| it == machine(member) || it == host(member))
     }
@@ -259,7 +259,9 @@ impl FenceList {
             suspension: false,
             failures: vec![failure],
         };
-        let (room, on_machine) = (self.room(fleet, registered), fence.size(fleet));
+        let room = self.room(fleet, registered);
+        let fleet = &self.accusations.without_predecessor(failed, fleet);
+        let on_machine = fence.size(fleet);
         fence.whole_machine &= on_machine <= room.max(1) && on_machine < fleet.len();
         let others = fleet.iter().filter(|it| fence.is_machine_of(it) && !fence.covers(it));
         fence.neighbours =

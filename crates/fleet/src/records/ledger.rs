@@ -87,7 +87,7 @@ impl Recorded {
         Self { orders: all.filter(|(order, _)| order.store == store).collect(), as_of: file.as_of }
     }
 
-    /// Those that `contents` is not built on: first the ones that one of the `keys` has signed, and then the rest.
+    /// The orders that `contents` is not built on: first the ones that one of the `keys` has signed, and then the rest.
     pub fn beyond(&self, contents: &Contents, keys: &[StoreKey]) -> [Vec<Order>; 2] {
         let lacking = self.orders.iter().filter(|(order, _)| contents.lacks(order));
         let (signed, rest): (Vec<_>, Vec<_>) =

@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use tailcut_bundle::Processor;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -63,8 +62,8 @@ impl Member {
     }
 
     /// That of a server which must give each version's known answers, and is allowed no other.
-    pub(crate) fn processor(&self) -> Option<Processor> {
-        self.class.as_deref().filter(|it| !it.contains("; tolerance ")).map(Processor::of)
+    pub(crate) fn platform(&self) -> Option<&str> {
+        self.class.as_deref().filter(|it| !it.contains("; tolerance "))
     }
 
     pub(crate) fn parse(json: &str) -> Option<Self> {

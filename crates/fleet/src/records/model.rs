@@ -196,7 +196,7 @@ impl Model {
         [&self.current].into_iter().chain(next).map(|name| &self.versions[name])
     }
 
-    /// The same, by name.
+    /// The [live](Self::live) versions, with their names.
     pub fn live_by_name(&self) -> impl Iterator<Item = (&String, &Version)> {
         self.versions.iter().filter(|(name, _)| self.is_live(name))
     }

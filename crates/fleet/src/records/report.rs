@@ -28,7 +28,7 @@ pub struct Report {
     pub life: Option<u32>,
     /// For each model, the [`Model::epoch`] that this node is acting on.
     pub epochs: Arc<BTreeMap<String, u64>>,
-    /// Likewise for each [`Settings::epoch`](crate::Settings::epoch).
+    /// For each model, the [`Settings::epoch`](crate::Settings::epoch) that this node is acting on.
     pub settings: Arc<BTreeMap<String, u64>>,
     /// By model.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
@@ -159,7 +159,7 @@ pub type Withdrawn = BTreeMap<String, String>;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Release {
     pub name: String,
-    /// The newest format of bundle that it loads.
+    /// The newest format of bundle that it loads. Release 0.5 cannot read a report without it.
     pub bundle_format: u32,
 }
 
@@ -189,11 +189,11 @@ impl Report {
     }
 
     /// Of the servers that must give this model's known answers.
-    pub(crate) fn processors_of(model: &str, nodes: &[Self]) -> Vec<tailcut_bundle::Processor> {
+    pub(crate) fn platforms_of(model: &str, nodes: &[Self]) -> Vec<String> {
         nodes
             .iter()
             .filter(|it| it.is_server_of(model))
-            .filter_map(|it| it.member.processor())
+            .filter_map(|it| it.member.platform().map(Into::into))
             .collect()
     }
 

@@ -16,7 +16,6 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::checksum::Checksum;
-use super::epoch::Epoch;
 
 /// A member could try guesses at the token against the public key, so each is made slow.
 const ROUNDS: NonZeroU32 = NonZeroU32::new(100_000).unwrap();
@@ -81,7 +80,7 @@ impl StoreKey {
         Ok(Signer { keys })
     }
 
-    pub(crate) fn verify(&self, signed: &[u8]) -> Option<Epoch> {
+    pub(crate) fn verify<T: DeserializeOwned>(&self, signed: &[u8]) -> Option<T> {
         let (signature, json) = signed.split_at_checked(SIGNATURE_BYTES)?;
         self.has_signed(json, signature).then(|| serde_json::from_slice(json).ok())?
     }
@@ -96,8 +95,8 @@ pub struct Signer {
 }
 
 impl Signer {
-    pub(crate) fn sign(&self, epoch: &Epoch) -> Result<Arc<[u8]>> {
-        let json = serde_json::to_vec(epoch)?;
+    pub(crate) fn sign(&self, value: &impl Serialize) -> Result<Arc<[u8]>> {
+        let json = serde_json::to_vec(value)?;
         Ok([self.keys.sign(&json).as_ref(), &json].concat().into())
     }
 }
@@ -140,6 +139,7 @@ fn pair(salt: &StoreId, admin_token: Option<&str>) -> Result<Ed25519KeyPair> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::records::Epoch;
 
     const ADMIN: Option<&str> = Some("an admin token that is long enough");
 
@@ -147,7 +147,12 @@ mod tests {
     fn a_member_that_has_read_the_store_cannot_recall_without_the_admin_token() {
         let key = StoreKey::for_next_order(None, ADMIN).unwrap();
         let epoch = |token| key.signer(token).unwrap().sign(&Epoch::default()).unwrap();
-        assert!(key.verify(&epoch(ADMIN)).is_some() && key.verify(&epoch(None)).is_none());
-        assert!(key.verify(&epoch(Some("a guess that is just as long as that"))).is_none());
+        assert!(
+            key.verify::<Epoch>(&epoch(ADMIN)).is_some()
+                && key.verify::<Epoch>(&epoch(None)).is_none()
+        );
+        assert!(
+            key.verify::<Epoch>(&epoch(Some("a guess that is just as long as that"))).is_none()
+        );
     }
 }

@@ -262,7 +262,7 @@ impl Model {
         Self::transact(store, name, |transaction| change(transaction.model()?)).await
     }
 
-    /// The same, for a change that needs more of the transaction.
+    /// Like [`Self::update`], for a change that needs more of the transaction.
     pub(crate) async fn transact(
         store: &dyn Store,
         name: &str,
@@ -296,7 +296,7 @@ impl Settings {
         .await
     }
 
-    /// The same, for a change that depends on the model's record too, and may be refused.
+    /// Like [`Self::update`], for a change that depends on the model's record too, and may be refused.
     pub(crate) async fn update_if(
         store: &dyn Store,
         model: &str,

@@ -82,9 +82,13 @@ impl Progress {
             };
             Count { done: nodes.clone().filter(done).count(), of: nodes.count() }
         };
-        // Servers only have to load. Frontends must also be routing as the latest state says.
+        // Frontends must be routing as the latest state says. Servers only have to load, unless the
+        // canary is judged: they count its lost backends, and older counts are left out.
         Self {
-            servers: count(Kind::Server, rollout.began),
+            servers: count(
+                Kind::Server,
+                if rollout.is_judged() { model.epoch } else { rollout.began },
+            ),
             frontends: count(Kind::Frontend, model.epoch),
         }
     }

@@ -114,9 +114,10 @@ impl Judge {
     }
 
     /// No pause excuses this, since the requests that name the canary go on filling the servers in it.
+    /// A few answers do not either: a query can be answered by a job for the same input that began earlier.
     fn is_too_slow(&self) -> bool {
         let Counts { new, is_too_slow, .. } = self.counts;
-        is_too_slow && new.all >= FEWEST_REQUESTS && new.is_all_missed()
+        is_too_slow && new.all >= FEWEST_REQUESTS && 10 * new.missed >= 9 * new.all
     }
 
     fn needs_a_pause(&self) -> bool {
@@ -313,4 +314,27 @@ fn reason(suspicion: Suspicion, with: Period, without: Period) -> String {
 
 fn losses(count: u64) -> String {
     format!("backends crashed or hung {count} times while the new version ran")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::records::Tally;
+
+    #[test]
+    fn a_canary_that_is_too_slow_goes_despite_a_lucky_answer_and_not_despite_many() {
+        let is_rolled_back = |missed| {
+            let new = Tally { all: 21, missed, harmful: 0 };
+            let judge = Judge {
+                pauses: Pauses { stage: Stage::Draining, ..Pauses::default() },
+                counts: Counts { new, is_too_slow: true, ..Counts::default() },
+                waited: Duration::ZERO,
+                is_due: true,
+                is_fleet_ready: true,
+                jitter: 0.0,
+            };
+            matches!(judge.decide(), Some(Decision::RollBack(_)))
+        };
+        assert_eq!([21, 20, 15].map(is_rolled_back), [true, true, false]);
+    }
 }

@@ -5,7 +5,8 @@ use rand::{Rng, SeedableRng};
 
 use super::advance::{PATIENCE, advance};
 use crate::records::{
-    Counts, Member, Model, Outcome, Phase, Plan, Problem, Report, Rollout, Stage, Tally, Version,
+    Counts, Member, Model, Outcome, Period, Phase, Plan, Problem, Report, Rollout, Stage, Tally,
+    Version,
 };
 
 const NOW: Duration = Duration::ZERO;
@@ -53,7 +54,7 @@ fn run_to_end(mut model: Model) -> Model {
 }
 
 #[test]
-fn it_loads_then_tries_a_canary_then_promotes() {
+fn a_rollout_loads_then_tries_a_canary_then_promotes() {
     let loading = started();
     assert_eq!(loading.default_version().digest, "1");
     let canary = stored(advance(&loading, &fleet(&loading), NOW).unwrap());
@@ -79,7 +80,7 @@ fn a_second_start_does_not_pass_a_canary_off_as_a_mirror() {
 }
 
 #[test]
-fn it_waits_for_a_straggler_but_not_for_ever() {
+fn a_rollout_waits_for_a_straggler_but_not_for_ever() {
     let model = started();
     let mut fleet = fleet(&model);
     Arc::make_mut(&mut fleet[0].loaded).remove("2");
@@ -283,6 +284,22 @@ fn a_frontend_that_has_gone_with_its_counts_gives_no_consent() {
 }
 
 #[test]
+fn a_canary_is_not_promoted_before_every_server_has_given_its_last_counts() {
+    let held = run_to_end(started().canary(0.5).unwrap());
+    let promoted = stored(held.clone().promote().unwrap());
+    let next = |nodes: &[Report]| advance(&promoted, nodes, NOW).and_then(|it| it.rollout);
+    let mut nodes = fleet(&promoted);
+    nodes[10].trials.insert("m".into(), counted(0, 100));
+    let running = Period { lost_backends: 10, ..Period::default() };
+    nodes[0].trials.insert("m".into(), Counts { running, ..Counts::default() });
+    assert_eq!(next(&nodes).unwrap().pauses.stage, Stage::Draining);
+
+    nodes[0].epochs = fleet(&held)[0].epochs.clone();
+    assert_eq!(next(&nodes), None, "the server that lost its backend has not heard of the order");
+    assert_eq!(next(&nodes[1..]).unwrap().phase, Phase::Promoting, "its lease has ended");
+}
+
+#[test]
 fn one_frontends_verdict_is_not_lost_in_the_sum() {
     let model = closing();
     let mut fleet = fleet(&model);
@@ -410,7 +427,7 @@ fn a_rollout_that_is_rolled_back_does_not_change_who_takes_over() {
 }
 
 #[test]
-fn nor_does_one_that_is_still_rolling_back() {
+fn a_rollout_that_is_still_rolling_back_does_not_change_who_takes_over() {
     let at_once = Plan { hold_s: Some(0), ..Plan::DEFAULT };
     let on_2 = run_to_end(stored(deployed().start("2", at_once, 10).unwrap()));
     let stopping = stored(on_2.start("3", at_once, 10).unwrap().roll_back(10).unwrap());

@@ -59,7 +59,7 @@ impl ModelStatus {
                 format!("mirroring {mirrored}% until `rollout canary` or `rollout promote`")
             }
             (Phase::Canary, Some(0)) => {
-                format!("canary at {percent}% until the frontends' last counts are in")
+                format!("canary at {percent}% until the nodes' last counts are in")
             }
             (Phase::Canary, Some(seconds)) => format!("canary at {percent}% for {seconds} s"),
             (Phase::Canary, None) => format!("canary at {percent}% until `rollout promote`"),

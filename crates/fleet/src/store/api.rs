@@ -113,7 +113,7 @@ pub trait Store: Send + Sync {
         self.list_some(section, "", usize::MAX).await
     }
 
-    /// The same, but only the first `most` of the keys that begin with `start`.
+    /// Like [`Self::list`], but only the first `most` of the keys that begin with `start`.
     async fn list_some(&self, section: Section, start: &str, most: usize) -> Result<Entries>;
 
     /// All but the keys that begin with one of `skipped`, which are in order.

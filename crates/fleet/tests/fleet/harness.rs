@@ -9,9 +9,12 @@ use tailcut_bundle::Bundle;
 use tailcut_core::frontend::Ring;
 use tailcut_fleet::rollout::Plan;
 use tailcut_fleet::store::{Address, LocalEtcd, Section, Store, StoreArgs};
-use tailcut_fleet::{Host, Member, Model, Node, NodeArgs, Served};
+use tailcut_fleet::{Findings, Host, Member, Model, Node, NodeArgs, Served};
 use tempfile::TempDir;
+use tokio::sync::watch;
 
+/// A version that is named `slow` does not load while this is locked.
+pub static SLOW_LOADS: tokio::sync::Mutex<()> = tokio::sync::Mutex::const_new(());
 pub const PATIENCE: Duration = Duration::from_secs(90);
 
 /// An empty store, and a folder for bundles and caches.
@@ -145,11 +148,14 @@ pub struct TestNode {
 
 /// A host that only remembers what it was told. It cannot load a version called `broken`.
 #[derive(Clone, Default)]
-struct Seen(Arc<Mutex<(Vec<Served>, Ring)>>);
+struct Seen(Arc<Mutex<(Vec<Served>, Ring)>>, watch::Sender<Findings>);
 
 impl Host for Seen {
     fn load(&self, bundle: &Arc<Bundle>, _: bool) -> Result<()> {
         ensure!(bundle.manifest().version != "broken", "unknown operator");
+        if bundle.manifest().version == "slow" {
+            drop(SLOW_LOADS.blocking_lock());
+        }
         Ok(())
     }
 
@@ -159,6 +165,10 @@ impl Host for Seen {
 
     fn route(&self, ring: Ring) {
         self.0.lock().unwrap().1 = ring;
+    }
+
+    fn findings(&self) -> watch::Receiver<Findings> {
+        self.1.subscribe()
     }
 }
 
@@ -180,6 +190,14 @@ impl TestNode {
 
     pub async fn serves(&self, expected: &str) {
         until(expected, async || self.serving() == expected).await;
+    }
+
+    /// It wakes none of the node's tasks, as if others had their turns first.
+    pub fn lose_backend_quietly(&self) {
+        self.seen.1.send_if_modified(|findings| {
+            findings.lost_backends += 1;
+            false
+        });
     }
 
     pub fn routes_to(&self, server: &str) -> bool {

@@ -1,11 +1,12 @@
 //! Nodes following deployments, rollouts and each other.
 
 use std::fs;
+use std::time::Duration;
 
 use tailcut_fleet::rollout::{Driver, Plan};
 use tailcut_fleet::{Member, Outcome, Status};
 
-use crate::harness::{Harness, demo, until};
+use crate::harness::{Harness, SLOW_LOADS, demo, until};
 
 on_both_stores!(
     frontends_see_servers_join_and_leave,
@@ -41,7 +42,7 @@ async fn a_late_goodbye_does_not_remove_the_successor(fleet: &Harness) {
 async fn a_node_outlasts_a_namesake_that_stops_much_later(fleet: &Harness) {
     let (old, _new) = (fleet.server("s").await, fleet.server("s").await);
     // Until the new one has renewed its lease.
-    tokio::time::sleep(std::time::Duration::from_secs(7)).await;
+    tokio::time::sleep(Duration::from_secs(7)).await;
     old.node.leave().await;
     let frontend = fleet.frontend("f").await;
     until("the successor is routed to", async || frontend.routes_to("s")).await;
@@ -180,4 +181,35 @@ async fn a_server_that_cannot_fetch_does_not_join_and_status_says_why() {
 
     fs::rename(away, fleet.bundle_store()).unwrap();
     assert_eq!(server.joined().await.serving(), "fashion:1");
+}
+
+#[tokio::test]
+async fn a_server_serves_its_quick_model_but_is_not_ready_until_its_slow_one_has_loaded() {
+    let (fleet, held_up) = (Harness::folder(), SLOW_LOADS.lock().await);
+    fleet.deploy(&demo("1")).await.unwrap();
+    fleet.deploy(&fleet.renamed("1", "shoes", "slow")).await.unwrap();
+    let server = fleet.server("s").await;
+    server.serves("fashion:1").await;
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    assert!(!server.node.is_ready());
+
+    drop(held_up);
+    server.serves("fashion:1 shoes:slow").await;
+    until("it is ready", async || server.node.is_ready()).await;
+}
+
+#[tokio::test]
+async fn a_servers_counts_for_a_new_epoch_have_the_backend_that_it_has_just_lost() {
+    let fleet = Harness::folder();
+    fleet.deploy(&demo("1")).await.unwrap();
+    fleet.deploy(&demo("2")).await.unwrap();
+    let (server, _frontend) = (fleet.server("s").await, fleet.frontend("f").await);
+    fleet.start("2").await;
+    server.serves("fashion:1+2@0.1").await;
+
+    server.lose_backend_quietly();
+    let plan = Plan { hold_s: None, load_timeout_s: 1000, ..Plan::DEFAULT };
+    fleet.order(|model| model.start("2", plan, 1)).await;
+    let model = async || Status::read(&*fleet.store).await.unwrap().models.remove(0);
+    until("its counts", async || model().await.trial.running.lost_backends == 1).await;
 }

@@ -314,10 +314,12 @@ impl Driver {
             let has_gone = |client: &Client| client.reply.is_closed();
             self.handle(Event::ClientsGone(Box::new(has_gone)), now());
         }
-        if self.core.next_tick().is_some_and(|tick| tick <= now()) {
+        // The core leaves long work for further ticks, which are due at the time of the last.
+        let mut until = now();
+        while self.core.next_tick().is_some_and(|tick| tick <= until) {
             self.shift.break_if_over().await;
-            let now = self.catch_up().await?;
-            self.handle(Event::Tick, now);
+            until = self.catch_up().await?;
+            self.handle(Event::Tick, until);
         }
         if !self.over_share.is_empty() {
             self.admit_waiting_rows();

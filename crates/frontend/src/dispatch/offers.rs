@@ -27,7 +27,7 @@ pub struct Offers {
 
 #[derive(Default)]
 struct Offer {
-    /// With when we first heard its epoch. A server of the previous release sends none.
+    /// With when we first heard its epoch. `None` until the server has sent one.
     announcement: Option<(Announcement, Instant)>,
     load: Load,
     lanes: u16,

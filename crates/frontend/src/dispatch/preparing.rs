@@ -40,7 +40,7 @@ pub struct Preparing {
     /// The jobs that other threads have, and whether each has been cancelled since. That would do
     /// nothing if it reached the server first.
     pub under_way: HashMap<(LinkId, JobId), bool>,
-    /// Those that left without their input, and have not been dropped yet.
+    /// The jobs that left without their input, and have not been dropped yet.
     pub undecodable: HashSet<(LinkId, JobId)>,
 }
 

@@ -126,7 +126,6 @@ fn service_time(status: &VersionStatus<Bundle>) -> Option<ServiceTime> {
         median_ms: status.service_time?.as_secs_f64() * 1e3,
         model: manifest.model.clone(),
         version: manifest.version.clone(),
-        int8_time: manifest.int8_time(),
     })
 }
 

@@ -86,7 +86,7 @@ impl Edge {
         let name = || self.access.name_of(caller.tenant);
         caller.entry.is_for(&request.target.bundle, request.rows.len(), caller.tenant, name);
         request.hold(self.memory_of(caller.tenant), body)?;
-        self.draw_for_mirror(&mut request);
+        let mirrored = self.draw_for_mirror(&mut request);
         let answering = async {
             let mut footprint = Footprint::of(&request, self, caller.tenant);
             if request.is_photos {
@@ -96,7 +96,11 @@ impl Edge {
             self.infer(request, footprint, caller, deadline, write).await
         };
         let outcome = timeout_at(last_call(Instant::now(), deadline).into(), answering).await;
-        outcome.unwrap_or_else(|_| Err(Error::too_late("dispatched")))
+        let outcome = outcome.unwrap_or_else(|_| Err(Error::too_late("dispatched")));
+        if let (Some(row), Err(Error { cause: Cause::SlowModel, .. })) = (mirrored, &outcome) {
+            self.mirror.compare_missed(row);
+        }
+        outcome
     }
 
     /// It writes the response on a worker, if that takes long.

@@ -1,6 +1,7 @@
 //! What a frontend says about itself and its models. The answers are the gRPC messages, which the
 //! protocol's JSON mirrors field by field.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -10,29 +11,30 @@ use tailcut_bundle::others::{ANY_SIZE, TensorSpec};
 use tailcut_bundle::{Bundle, Layout, Manifest};
 
 use super::{Edge, unsupported};
+use tailcut_transport::Service;
 use tailcut_transport::error::Error;
 use tailcut_transport::grpc::proto::model_input::Format;
 use tailcut_transport::grpc::proto::{
     DataType, ModelConfig, ModelIndex, ModelInput, ModelMetadataResponse, ModelOutput,
-    ModelStatisticsResponse, ServerMetadataResponse, TensorMetadata,
+    ModelParameter, ModelStatisticsResponse, ServerMetadataResponse, TensorMetadata,
 };
 
 /// How an app can shrink a photo and keep nearly all of the model's labels (journal 3921). A filter that
 /// does not antialias picks single pixels, so its model needs the photo as it is.
-fn photo_advice(input: &InputSpec) -> Value {
+fn photo_advice(input: &InputSpec) -> BTreeMap<&'static str, String> {
     let size = input.size();
     let recipe = input.recipe.unwrap_or(Recipe::implied(input.resize, [size.height, size.width]));
     let short_side = (3 * recipe.resize_to[0].max(recipe.resize_to[1])).div_ceil(2);
     if input.tensors_only || !recipe.interpolation.antialiases() {
-        return json!({});
+        return BTreeMap::new();
     }
-    json!({
-        "photo_short_side": short_side.to_string(),
-        "photo_filter": "lanczos",
-        "photo_format": "jpeg",
-        "photo_quality": "95",
-        "photo_subsampling": "4:4:4",
-    })
+    BTreeMap::from([
+        ("photo_short_side", short_side.to_string()),
+        ("photo_filter", "lanczos".into()),
+        ("photo_format", "jpeg".into()),
+        ("photo_quality", "95".into()),
+        ("photo_subsampling", "4:4:4".into()),
+    ])
 }
 
 impl Edge {
@@ -71,11 +73,15 @@ impl Edge {
     /// With the protocol's `properties`, which Triton's gRPC messages lack.
     pub(super) fn model_metadata_for_http(&self, bundle: &Bundle) -> Value {
         let mut metadata = json!(self.model_metadata(bundle));
-        metadata["properties"] = photo_advice(&bundle.manifest().input);
+        metadata["properties"] = json!(photo_advice(&bundle.manifest().input));
+        if let Some(deadline) = self.usual_timeout(&bundle.manifest().model) {
+            let ms = deadline.as_micros() as f64 / 1e3;
+            metadata["properties"]["default_deadline_ms"] = ms.to_string().into();
+        }
         metadata
     }
 
-    /// As Triton would describe the same file.
+    /// As Triton would describe the same file. Its `parameters` are where gRPC's clients find the advice.
     pub(super) fn model_config(&self, bundle: &Bundle) -> ModelConfig {
         let manifest @ Manifest { model, input, .. } = bundle.manifest();
         let data_type = |name: &str| {
@@ -88,6 +94,7 @@ impl Edge {
             data_type: data_type(&datatype.to_string()),
             dims: shape.into_iter().skip(1).collect(),
         });
+        let advice = photo_advice(input).into_iter();
         ModelConfig {
             name: model.clone(),
             platform: "onnxruntime_onnx".into(),
@@ -100,6 +107,9 @@ impl Edge {
                 dims: input.shape.map(|side| side as i64).into(),
             }],
             output: outputs.collect(),
+            parameters: advice
+                .map(|(name, string_value)| (name.into(), ModelParameter { string_value }))
+                .collect(),
         }
     }
 

@@ -10,26 +10,32 @@ use bytes::Bytes;
 use tailcut_bundle::{Bundle, Input};
 use tailcut_core::Output;
 use tailcut_core::frontend::{Miss, Priority, Refusal, Tenant};
-use tailcut_fleet::rollout::Trial;
+use tailcut_fleet::rollout::{Ending, Trial};
 use tailcut_transport::MAX_TIMEOUT;
 use tailcut_transport::error::Error;
 use tailcut_transport::memory::Memory;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::Semaphore;
 
-use super::Settings;
 use super::options::Options;
 use super::pixels::Need;
 use super::request::{Images, Request, Target};
 use super::selection::Selection;
+use super::trial::{Originals, Sample, TrialEntry};
 use super::workers::{Work, Workers, busy};
+use super::{Edge, Settings};
 use crate::dispatch::{Dispatcher, Prediction};
 
 /// Nothing is mirrored for this long after a query was refused as overloaded.
 const PAUSE: Duration = Duration::from_secs(1);
 /// Inputs that wait to be prepared may hold one in so many parts of `--max-buffered-mb`.
 const MEMORY_PARTS: usize = 8;
-/// That is divided into so many places, and a request takes at least one.
+/// The memory for waiting inputs is divided into so many places, and a request takes at least one.
 const PLACES: usize = 128;
+/// Embeddings agree if they differ by less than this share of their length: a cosine of 0.98.
+const NEAR: f64 = 0.2;
+/// So many rows that the old version missed may be run again at once, each for so long.
+const SECOND_RUNS: usize = 4;
+const SECOND_RUN: Duration = Duration::from_secs(10);
 
 pub struct Mirror {
     dispatcher: Dispatcher,
@@ -38,33 +44,36 @@ pub struct Mirror {
     /// One thread of its own, so that no client's photo waits behind a copy.
     workers: Workers,
     places: Arc<Semaphore>,
+    second_runs: Arc<Semaphore>,
     /// When a query of a mirrored model was last refused for want of room.
     overloaded_at: Mutex<Option<Instant>>,
 }
 
-/// A request that has been drawn for mirroring.
-pub struct Sample {
+/// What is kept of a mirrored request in case the old version misses its deadline.
+pub struct FirstRow {
     old: Arc<Bundle>,
     new: Arc<Bundle>,
     trial: Arc<Trial>,
     id: Option<Arc<str>>,
-    priority: Priority,
-    /// `None` if both versions take the same rows.
-    originals: Option<Originals>,
+    row: Bytes,
+    is_photo: bool,
 }
 
-/// A request's rows, before any photo among them was decoded.
-struct Originals {
-    rows: Vec<Bytes>,
-    is_photos: bool,
-    _places: OwnedSemaphorePermit,
+impl Sample {
+    /// Call it before photos are decoded.
+    pub fn first_row(&self, request: &Request) -> Option<FirstRow> {
+        let (old, new, trial) = (self.old.clone(), self.new.clone(), self.trial.clone());
+        let (row, is_photo) = (request.rows.first()?.clone(), request.is_photos);
+        Some(FirstRow { old, new, trial, id: self.id.clone(), row, is_photo })
+    }
 }
 
 impl Mirror {
     pub fn new(dispatcher: Dispatcher, settings: Settings, memory: Arc<Memory>) -> Arc<Self> {
         let (workers, places) = (Workers::new(1), Arc::new(Semaphore::new(PLACES)));
-        let overloaded_at = Mutex::default();
-        Arc::new(Self { dispatcher, settings, memory, workers, places, overloaded_at })
+        let (second_runs, overloaded_at) =
+            (Arc::new(Semaphore::new(SECOND_RUNS)), Mutex::default());
+        Arc::new(Self { dispatcher, settings, memory, workers, places, second_runs, overloaded_at })
     }
 
     /// Call it before photos are decoded. There is none while too many wait to be prepared.
@@ -79,7 +88,8 @@ impl Mirror {
             originals = Some(Originals { rows, is_photos, _places });
         }
         let (id, priority) = (request.id.clone(), request.options.priority);
-        Some(Sample { old: request.target.bundle.clone(), new, trial, id, priority, originals })
+        let old = request.target.bundle.clone();
+        Some(Sample { old, new, trial, id, priority, originals })
     }
 
     /// Takes note of how any request of a mirrored model has ended.
@@ -141,6 +151,48 @@ impl Mirror {
         }
     }
 
+    /// An old version that is too slow for its deadline is the very reason for many a rollout. So both
+    /// versions run a row that it missed in the background, where they take no lane from a client.
+    pub fn compare_missed(self: &Arc<Self>, missed: FirstRow) {
+        let Ok(turn) = self.second_runs.clone().try_acquire_owned() else { return };
+        let this = self.clone();
+        tokio::spawn(async move {
+            this.run_both(missed).await;
+            drop(turn);
+        });
+    }
+
+    async fn run_both(self: Arc<Self>, missed: FirstRow) -> Option<()> {
+        let FirstRow { old, new, trial, id, row, is_photo } = missed;
+        let (this, versions) = (self.clone(), (old.clone(), new.clone()));
+        let job = move || match (is_photo, versions) {
+            (true, (old, new)) => {
+                Ok([this.row_from_photo(&old, &row)?, this.row_from_photo(&new, &row)?])
+            }
+            (false, (old, new)) => Ok([Some(row.clone()), row_from_tensor(&old, new, &row)]),
+        };
+        let (tenant, deadline) = (Tenant::default(), Instant::now() + SECOND_RUN);
+        let [old_row, new_row] =
+            self.workers.run(Work::Mirror, tenant, deadline, job).await.ok()?;
+        let run = |bundle, row| {
+            let input = vec![Input::new(row, id.clone(), 0)];
+            self.dispatcher
+                .submit_exact(bundle, input, tenant, Priority::BACKGROUND, SECOND_RUN)
+                .remove(0)
+        };
+        let served = run(&old, old_row?).await.ok()?.scores;
+        let agrees = match new_row {
+            Some(row) => run(&new, row).await.map(|it| agree((&old, &served), (&new, &it.scores))),
+            None => Ok(false),
+        };
+        match agrees.map_err(|miss| miss.refusal) {
+            // That no lane was idle says nothing of the new version.
+            Err(Refusal::Deadline | Refusal::Overloaded) => {}
+            agrees => trial.count_mirrored(agrees),
+        }
+        Some(())
+    }
+
     /// The new version's row, or `None` if it would have turned the client's input away.
     async fn prepare(
         self: &Arc<Self>,
@@ -182,12 +234,26 @@ fn row_from_tensor(old: &Bundle, new: Arc<Bundle>, row: &[u8]) -> Option<Bytes> 
     Request::new(new, None, Options::default(), Selection::nothing(), tensor).ok()?.rows.pop()
 }
 
-/// The same label or set of tags. Without scores, as for an embedding, only the same output will do.
+/// Whether they are embeddings that differ no more than quantising makes them.
+fn are_near(old: (&Bundle, &Output), new: (&Bundle, &Output)) -> Option<bool> {
+    let embedding = |(bundle, output): (&Bundle, &Output)| {
+        let [spec] = &bundle.manifest().other_outputs[..] else { return None };
+        let tensors = bundle.others(output).filter(|_| spec.is_vector())?;
+        let values = spec.datatype.values(tensors.first()?.data);
+        values.map(|it| spec.datatype.float(it)).collect::<Option<Vec<f64>>>()
+    };
+    let (old, new) = (embedding(old)?, embedding(new)?);
+    let distance: f64 = old.iter().zip(&new).map(|(old, new)| (old - new).powi(2)).sum();
+    let length: f64 = old.iter().map(|it| it * it).sum();
+    Some(old.len() == new.len() && distance <= NEAR.powi(2) * length)
+}
+
+/// The same label or set of tags, or nearly the same embedding. Any other output must be the same.
 fn agree((old, first): (&Bundle, &Output), (new, second): (&Bundle, &Output)) -> bool {
-    let (old, new) = (&old.manifest().output, &new.manifest().output);
-    if old.is_absent() || new.is_absent() {
-        return first == second;
+    if old.manifest().output.is_absent() || new.manifest().output.is_absent() {
+        return first == second || are_near((old, first), (new, second)) == Some(true);
     }
+    let (old, new) = (&old.manifest().output, &new.manifest().output);
     // Some clients go by a class's place, and some by its name.
     let classes = old.answer(first);
     let keeps_its_name = |&class: &usize| {
@@ -196,4 +262,39 @@ fn agree((old, first): (&Bundle, &Output), (new, second): (&Bundle, &Output)) ->
             .is_none_or(|was| new.labels.as_ref().is_some_and(|is| is[class] == was[class]))
     };
     classes == new.answer(second) && classes.iter().all(keeps_its_name)
+}
+
+impl Edge {
+    /// Decides whether to mirror a request, while it still has its client's photos.
+    pub(super) fn draw_for_mirror(&self, request: &mut Request) -> Option<FirstRow> {
+        let mut on_trial = request.target.on_trial.take()?;
+        if rand::random_bool(on_trial.mirror_share) {
+            let sample = self.mirror.sample(request, on_trial.new.clone(), on_trial.trial.clone());
+            on_trial.sample = sample.map(Box::new);
+        }
+        let first_row = on_trial.sample.as_ref().and_then(|it| it.first_row(request));
+        request.target.on_trial = Some(on_trial);
+        first_row
+    }
+
+    /// Takes note of how a batch ended that was given `allowed` to run.
+    pub(super) fn compare_versions(
+        &self,
+        on_trial: &mut TrialEntry,
+        batch: &Request,
+        rows: &[Result<Prediction, Miss>],
+        allowed: Duration,
+    ) {
+        let refusal = rows.iter().find_map(|row| Some(row.as_ref().err()?.refusal));
+        on_trial.ending = on_trial.sent.map(|(at, allowed)| match refusal {
+            Some(refusal) => Ending::Missed { refusal, allowed },
+            None => Ending::Answered { took: at.elapsed() },
+        });
+        if on_trial.mirror_share > 0.0 {
+            self.mirror.note(rows);
+        }
+        if let Some(sample) = on_trial.sample.take() {
+            self.mirror.compare(*sample, &batch.rows, rows, allowed);
+        }
+    }
 }

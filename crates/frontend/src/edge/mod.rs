@@ -35,6 +35,7 @@ mod request;
 mod selection;
 mod settings;
 mod several;
+mod slowness;
 mod tensors;
 mod trial;
 mod unsupported;
@@ -207,10 +208,11 @@ impl Service for Edge {
     async fn upgraded(
         self: &Arc<Self>,
         socket: impl Io,
+        asked: &HeaderMap,
         connection: &Arc<Connection>,
         stop: impl Future<Output = ()> + Send,
     ) {
-        relay::serve(self, socket, connection, stop).await;
+        relay::serve(self, socket, asked, connection, stop).await;
     }
 
     fn is_authorized(&self, headers: &HeaderMap) -> bool {

@@ -16,11 +16,10 @@ use tailcut_photo::{Photo, PhotoError};
 use tailcut_transport::MAX_TIMEOUT;
 use tailcut_transport::TIMER_SLACK;
 use tailcut_transport::error::{Error, Reason};
-use tokio::sync::OnceCell;
 use tokio::time::timeout_at;
 
 use super::pixels::Need;
-use super::request::Request;
+use super::request::{Request, Rows, Shared};
 use super::settings::cores;
 use super::workers::{Work, busy};
 use super::{Caller, Edge, Settings};
@@ -29,6 +28,8 @@ use super::{Caller, Edge, Settings};
 const LARGE: Duration = Duration::from_millis(10);
 /// How many times slower than a quick and idle core we allow for, when we advise a `timeout`.
 const CAUTION: u32 = 3;
+/// An original gets about one part in this many of a core that other work keeps busy.
+const BUSY_SHARE: u32 = 30;
 /// What we advise for large JPEGs. It changes few labels.
 const REDUCE_TO: u32 = 512;
 /// A photo with a run of zeros is decoded twice, and its header does not show that.
@@ -55,17 +56,9 @@ impl SecondChances {
     }
 }
 
-/// One photo for several models. Those that decode it alike have the rows of one decoding.
-pub struct Shared(Vec<(Arc<Bundle>, Rows)>);
-
-type Rows = OnceCell<Vec<Bytes>>;
 type Bundles = Arc<[Arc<Bundle>]>;
 
 impl Shared {
-    pub fn new(bundles: impl Iterator<Item = Arc<Bundle>>) -> Self {
-        Self(bundles.map(|bundle| (bundle, OnceCell::new())).collect())
-    }
-
     /// The bundles that decode the file as this one does, and the place for their rows.
     fn decoded_with(
         &self,
@@ -172,17 +165,24 @@ impl Edge {
             };
             // Bands take more CPU in all, so they are only for cores that no other photo wants.
             let idle = if is_live { cores().saturating_sub(2 * self.workers.photos()) } else { 1 };
+            // One that could not finish on busy cores anyway keeps off them, unless background work
+            // would then go before it (journal 4203).
+            let gives_way = is_live
+                && needs[index].is_original
+                && timeout < BUSY_SHARE * takes
+                && !self.workers.has_background_photos();
             let (bundles, place) = (bundles.clone(), places[index]);
-            let job = move || {
-                let _room = room;
-                views(&bundles, &file)
-                    .and_then(|it| {
-                        Photo::decode_all(&Vec::from_iter(
-                            it.into_iter().map(|it| it.on_cores(idle).until(deadline)),
-                        ))
-                    })
-                    .map_err(|it| in_row(place, rows, it))
-            };
+            let job =
+                move || {
+                    let _room = room;
+                    views(&bundles, &file)
+                        .and_then(|it| {
+                            Photo::decode_all(&Vec::from_iter(it.into_iter().map(|it| {
+                                it.on_cores(idle).on_idle_cores(gives_way).until(deadline)
+                            })))
+                        })
+                        .map_err(|it| in_row(place, rows, it))
+                };
             let rows =
                 self.workers.run_taking(takes, kept, work, caller.tenant, deadline, job).await;
             let rows = rows.map_err(|error| match error.reason {
@@ -244,6 +244,7 @@ fn describe(error: PhotoError) -> Error {
         PhotoError::TensorsOnly
         | PhotoError::UnknownFormat
         | PhotoError::Unsupported(_)
+        | PhotoError::Misread
         | PhotoError::BeyondLibheif(_) => Error::bad_input(error.to_string()),
     }
 }

@@ -15,7 +15,7 @@ use tailcut_core::Digest;
 use tailcut_core::frontend::{Claim, ServerId, Tenant};
 use tailcut_core::protocol::Tag;
 use tailcut_transport::models::MOST_MODELS;
-use tailcut_transport::relay::ToProxy;
+use tailcut_transport::relay::{Message, ToProxy};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::sync::mpsc::UnboundedSender;
 
@@ -28,8 +28,30 @@ const MOST_JOBS: usize = 8192;
 
 /// What waits to be written to a proxy. A receipt is made only then, so that more jobs can join it.
 pub enum Outgoing {
-    Frame(ToProxy, Bytes, OwnedSemaphorePermit),
+    /// A response has its request's deadline.
+    Frame(
+        ToProxy,
+        Bytes,
+        Option<Instant>,
+        #[expect(dead_code, reason = "it is only held")] OwnedSemaphorePermit,
+    ),
     Receipt(Arc<ProxyCall>),
+}
+
+impl Message for Outgoing {
+    type Head = ToProxy;
+
+    fn due(&self) -> Option<(Instant, usize)> {
+        let Self::Frame(_, body, deadline, _) = self else { return None };
+        Some(((*deadline)?, body.len()))
+    }
+
+    fn frame(&self) -> Option<(ToProxy, Bytes)> {
+        Some(match self {
+            Self::Frame(head, body, ..) => (head.clone(), body.clone()),
+            Self::Receipt(proxy_call) => (proxy_call.frame(), Bytes::new()),
+        })
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -104,6 +126,10 @@ impl ProxyCall {
         *timeout = (deadline - self.arrived).max(*timeout);
     }
 
+    pub fn deadline(&self) -> Instant {
+        self.arrived + self.state.lock().unwrap().timeout
+    }
+
     /// For one row.
     pub fn track(
         self: &Arc<Self>,
@@ -132,12 +158,15 @@ impl ProxyCall {
         if state.receipt.jobs.len() < MOST_JOBS {
             state.receipt.jobs.push((row, server.0));
         }
-        if !std::mem::replace(&mut state.queued, true) {
+        let was_queued = std::mem::replace(&mut state.queued, true);
+        // The thread that this wakes may take our core, and would then wait for the lock.
+        drop(state);
+        if !was_queued {
             _ = self.outbox.send(Outgoing::Receipt(self.clone()));
         }
     }
 
-    pub fn frame(&self) -> ToProxy {
+    fn frame(&self) -> ToProxy {
         let mut state = self.state.lock().unwrap();
         state.queued = false;
         let mut receipt = postcard::to_stdvec(&state.receipt).expect("it is plain data");
@@ -150,5 +179,32 @@ impl ProxyCall {
             held: self.received.elapsed(),
             server: ServerId(server).point().0,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::OnceLock;
+    use std::task::{Context, Wake, Waker};
+
+    use super::*;
+
+    #[test]
+    fn a_receipt_is_unlocked_before_its_writer_is_woken() {
+        struct Writer(Arc<ProxyCall>, OnceLock<bool>);
+
+        impl Wake for Writer {
+            fn wake(self: Arc<Self>) {
+                self.1.get_or_init(|| self.0.state.try_lock().is_ok());
+            }
+        }
+
+        let (outbox, mut outgoing) = tokio::sync::mpsc::unbounded_channel();
+        let call = Arc::new(ProxyCall::new(1, Instant::now(), None, outbox));
+        let writer = Arc::new(Writer(call.clone(), OnceLock::new()));
+        let waker = Waker::from(writer.clone());
+        assert!(outgoing.poll_recv(&mut Context::from_waker(&waker)).is_pending());
+        call.note(0, ServerId(1));
+        assert_eq!(writer.1.get(), Some(&true));
     }
 }

@@ -22,11 +22,11 @@ use tailcut_transport::error::Error;
 use tailcut_transport::grpc::stream;
 use tailcut_transport::http::{Response, describe};
 use tailcut_transport::relay::{
-    CHECKSUMS, DECODING, Deadlines, FromProxy, Headers, Inventory, NEEDS_TOKENS, PROTOCOL, Reader,
-    RequestHead, ResponseHead, ToProxy, malformed, write_all,
+    CHECKSUMS, DECODING, Deadlines, FromProxy, Headers, Inventory, NEEDS_TOKENS, PIECES, PROTOCOL,
+    Part, Reader, RequestHead, ResponseHead, ToProxy, malformed, write_all,
 };
 use tailcut_transport::{
-    ANONYMOUS_CALLS, Connection, Io, MAX_TIMEOUT, Origin, Protocol, Service, charged,
+    ANONYMOUS_CALLS, Connection, Guard, Io, MAX_TIMEOUT, Origin, Protocol, Service, charged,
 };
 use tokio::io::AsyncRead;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc};
@@ -38,8 +38,10 @@ use super::{Edge, grpc, http};
 
 /// Requests whose responses have not been written. Beyond this we stop reading.
 const MOST_CALLS: u32 = 4096;
-/// While a long body keeps a ping from us, we say this often that we are reading.
-const PROGRESS_EVERY: Duration = Duration::from_millis(1);
+/// While a long body on the way keeps a ping from us, we say this often that we are reading.
+const PROGRESS_EVERY: Duration = Duration::from_millis(2);
+/// So many pieces of a body may wait for its request to read them.
+const PIECES_AHEAD: usize = 16;
 /// The proxy connects again. Without this, one whose machine has gone would keep its place for ever.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 
@@ -50,6 +52,7 @@ pub(super) fn upgrade(edge: &Edge, headers: &HeaderMap) -> Option<Response> {
         .header(UPGRADE, protocol)
         .header(CONNECTION, "upgrade")
         .header(CHECKSUMS, headers.get(CHECKSUMS)?);
+    let response = headers.get(PIECES).into_iter().fold(response, |it, yes| it.header(PIECES, yes));
     Some(if edge.access.has_tenants() { response.header(NEEDS_TOKENS, "yes") } else { response })
 }
 
@@ -57,18 +60,15 @@ pub(super) fn upgrade(edge: &Edge, headers: &HeaderMap) -> Option<Response> {
 pub(super) async fn serve(
     edge: &Arc<Edge>,
     socket: impl Io,
+    asked: &HeaderMap,
     connection: &Arc<Connection>,
     stop: impl Future<Output = ()>,
 ) {
-    let (reader, writer) = tokio::io::split(socket);
+    let ((reader, writer), has_markers) = (tokio::io::split(socket), asked.contains_key(PIECES));
     let (outbox, outgoing) = mpsc::unbounded_channel();
     let places = Arc::new(Semaphore::new(MOST_CALLS as usize));
     let session =
         Session { edge, connection, outbox, places, calls: Arc::default(), pinged: Notify::new() };
-    let frame = |message| match message {
-        Outgoing::Frame(head, body, _place) => Some((head, body)),
-        Outgoing::Receipt(proxy_call) => Some((proxy_call.frame(), Bytes::new())),
-    };
     let drained = async {
         stop.await;
         let all_ended = async {
@@ -79,10 +79,10 @@ pub(super) async fn serve(
         // Requests end by their deadlines, but a proxy that does not read could keep us for ever.
         _ = timeout(MAX_TIMEOUT, all_ended).await;
     };
-    let mut writing = pin!(write_all(writer, outgoing, frame));
+    let mut writing = pin!(write_all(writer, has_markers, outgoing));
     let ended = tokio::select! {
         biased;
-        read = session.read(Reader::new(reader)) => read,
+        read = session.read(Reader::new(reader, has_markers)) => read,
         never = session.answer_pings() => match never {},
         written = &mut writing => written,
         () = drained => Ok(()),
@@ -104,39 +104,89 @@ struct Session<'a> {
     pinged: Notify,
 }
 
+/// A call whose body is on its way.
+struct Incoming {
+    id: u64,
+    pieces: mpsc::Sender<Bytes>,
+    /// It is work only once its body has come.
+    work: Arc<OnceLock<Guard>>,
+}
+
 impl Session<'_> {
     async fn read(&self, mut reader: Reader<impl AsyncRead + Unpin>) -> io::Result<()> {
-        let mut clock = PeerClock::default();
+        let (mut clock, mut said_at) = (PeerClock::default(), Instant::now());
+        // `None` stands for a frame that should have had no body.
+        let mut unfinished = Vec::<Option<Incoming>>::new();
         loop {
             // One read may bring hundreds of frames that ask for nothing.
             tokio::task::coop::consume_budget().await;
-            timeout(IDLE_TIMEOUT, reader.next_frame()).await??;
-            match timeout(self.edge.settings.limits.read_timeout(), reader.head()).await?? {
-                FromProxy::Ping { sent_at } => {
-                    clock.prompt_arrival(Time::from_nanos(sent_at), tailcut_wire::now());
-                    self.pinged.notify_one();
-                }
-                FromProxy::Cancel { id } => {
-                    self.calls.lock().unwrap().remove(&id).inspect(|call| call.abort());
-                }
-                FromProxy::Call { id, arrived, sent_at, receipt, request } => {
-                    // The time in our socket counts, so we run nothing stale when we wake.
-                    let (sent_at, now) = (Time::from_nanos(sent_at), tailcut_wire::now());
-                    let age = (now - clock.prompt_arrival(sent_at, now))
-                        + (sent_at - Time::from_nanos(arrived));
-                    let arrived = Instant::now().checked_sub(age);
-                    let arrived = arrived.ok_or_else(|| malformed("a call is impossibly old"))?;
-                    let proxy_call =
-                        ProxyCall::new(id, arrived, receipt.as_deref(), self.outbox.clone());
-                    // It takes no turn. A steady wait in the socket would pass for a change of clocks.
-                    let origin = Origin::relayed(arrived);
-                    self.take_call(id, request, origin, proxy_call, &mut reader).await?;
-                    if self.edge.draining.load(Relaxed) {
-                        self.pinged.notify_one();
+            timeout(IDLE_TIMEOUT, reader.wait()).await??;
+            if unfinished.is_empty() {
+                said_at = Instant::now();
+            } else if said_at.elapsed() >= PROGRESS_EVERY {
+                said_at = Instant::now();
+                self.pinged.notify_one();
+            }
+            let left =
+                match timeout(self.edge.settings.limits.read_timeout(), reader.next()).await?? {
+                    Part::Head(head, length) => {
+                        unfinished.push(self.take_frame(head, length, &mut clock).await?);
+                        length
                     }
+                    Part::Piece(piece, left) => {
+                        if let Some(Some(call)) = unfinished.last() {
+                            _ = call.pieces.send(piece).await;
+                        }
+                        left
+                    }
+                    Part::Abandoned => {
+                        unfinished.pop().flatten().inspect(|call| self.cancel(call.id));
+                        continue;
+                    }
+                };
+            if let Some(Some(call)) = unfinished.pop_if(|_| left == 0) {
+                _ = call.work.set(self.connection.owe_response());
+                if self.edge.draining.load(Relaxed) {
+                    self.pinged.notify_one();
                 }
             }
         }
+    }
+
+    async fn take_frame(
+        &self,
+        head: FromProxy,
+        length: usize,
+        clock: &mut PeerClock,
+    ) -> io::Result<Option<Incoming>> {
+        match head {
+            FromProxy::Ping { sent_at } => {
+                clock.prompt_arrival(Time::from_nanos(sent_at), tailcut_wire::now());
+                self.pinged.notify_one();
+            }
+            FromProxy::Cancel { id } => self.cancel(id),
+            FromProxy::Call { id, arrived, sent_at, receipt, request } => {
+                // The time in our socket counts, so we run nothing stale when we wake.
+                let (sent_at, now) = (Time::from_nanos(sent_at), tailcut_wire::now());
+                let age = (now - clock.prompt_arrival(sent_at, now))
+                    + (sent_at - Time::from_nanos(arrived));
+                let arrived = Instant::now().checked_sub(age);
+                let arrived = arrived.ok_or_else(|| malformed("a call is impossibly old"))?;
+                let proxy_call =
+                    ProxyCall::new(id, arrived, receipt.as_deref(), self.outbox.clone());
+                // It takes no turn. A steady wait in the socket would pass for a change of clocks.
+                let origin = Origin::relayed(arrived);
+                return self
+                    .take_call(id, request, origin, proxy_call.into(), length)
+                    .await
+                    .map(Some);
+            }
+        }
+        Ok(None)
+    }
+
+    fn cancel(&self, id: u64) {
+        self.calls.lock().unwrap().remove(&id).inspect(|call| call.abort());
     }
 
     /// The body is passed on as it comes, so that the usual bounds and checks apply to it.
@@ -145,11 +195,11 @@ impl Session<'_> {
         id: u64,
         head: RequestHead,
         origin: Origin,
-        proxy_call: ProxyCall,
-        reader: &mut Reader<impl AsyncRead + Unpin>,
-    ) -> io::Result<()> {
-        let (chunks, receiver) = mpsc::channel(1);
-        let request = head.to_request(Upload { chunks: receiver, left: reader.unread() })?;
+        proxy_call: Arc<ProxyCall>,
+        length: usize,
+    ) -> io::Result<Incoming> {
+        let (pieces, receiver) = mpsc::channel(PIECES_AHEAD);
+        let request = head.to_request(Upload { chunks: receiver, left: length })?;
         let was_a_stranger = !self.connection.is_authorized();
         self.edge.note_token(self.connection, request.headers());
         if was_a_stranger && self.connection.is_authorized() {
@@ -159,17 +209,14 @@ impl Session<'_> {
         let open = self.connection.open_call().inspect_err(|error| self.edge.turned_away(error));
 
         let (edge, outbox, calls) = (self.edge.clone(), self.outbox.clone(), self.calls.clone());
-        // It is work only once its body has come.
         let work = Arc::new(OnceLock::new());
         let held = work.clone();
         let call = tokio::spawn(charged(async move {
             let _work = held;
-            let (proxy_call, refusal) = (Some(Arc::new(proxy_call)), open.as_ref().err());
+            let (tracked, refusal) = (Some(proxy_call.clone()), open.as_ref().err());
             let (mut response, body) = match head.protocol {
-                Protocol::Http => by_http(&edge, request, origin, proxy_call, refusal).await,
-                Protocol::Grpc => {
-                    Box::pin(by_grpc(&edge, request, origin, proxy_call, refusal)).await
-                }
+                Protocol::Http => by_http(&edge, request, origin, tracked, refusal).await,
+                Protocol::Grpc => Box::pin(by_grpc(&edge, request, origin, tracked, refusal)).await,
             };
             if let waiting @ 1.. =
                 edge.workers.photos().saturating_sub(edge.settings.threads_for_photos())
@@ -177,24 +224,17 @@ impl Session<'_> {
                 response.headers.add(DECODING, waiting);
             }
             calls.lock().unwrap().remove(&id);
-            _ = outbox.send(Outgoing::Frame(ToProxy::Response { id, response }, body, place));
+            _ = outbox.send(Outgoing::Frame(
+                ToProxy::Response { id, response },
+                body,
+                Some(proxy_call.deadline()),
+                place,
+            ));
         }));
         if let Some(twin) = self.calls.lock().unwrap().insert(id, call.abort_handle()) {
             twin.abort();
         }
-
-        let mut said_at = Instant::now();
-        while let Some(chunk) =
-            timeout(self.edge.settings.limits.read_timeout(), reader.chunk()).await??
-        {
-            _ = chunks.send(chunk).await;
-            if reader.unread() > 0 && said_at.elapsed() >= PROGRESS_EVERY {
-                said_at = Instant::now();
-                self.pinged.notify_one();
-            }
-        }
-        _ = work.set(self.connection.owe_response());
-        Ok(())
+        Ok(Incoming { id, pieces, work })
     }
 
     async fn answer_pings(&self) -> Infallible {
@@ -224,7 +264,12 @@ impl Session<'_> {
             postcard::to_stdvec(&(Deadlines::new(), Inventory::new(), &settings.zone))
         };
         let alive = ToProxy::Alive { ready, usual_timeout, point: dispatcher.point.0 };
-        _ = self.outbox.send(Outgoing::Frame(alive, body.expect("it is plain data").into(), place));
+        _ = self.outbox.send(Outgoing::Frame(
+            alive,
+            body.expect("it is plain data").into(),
+            None,
+            place,
+        ));
     }
 
     /// Until a call has shown a token, each takes so many places that only a few fit.

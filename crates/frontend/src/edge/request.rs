@@ -11,9 +11,9 @@ use tailcut_core::frontend::Priority;
 use tailcut_fleet::Defaults;
 use tailcut_transport::error::{Error, Reason};
 use tailcut_transport::memory::Memory;
+use tokio::sync::OnceCell;
 
 use super::options::Options;
-use super::photo::Shared;
 use super::selection::Selection;
 use super::trial::TrialEntry;
 use crate::catalog::Model;
@@ -65,6 +65,17 @@ pub struct Request {
     pub is_photos: bool,
     /// Its photo is for other models too.
     pub shared: Option<Arc<Shared>>,
+}
+
+/// One photo for several models. Those that decode it alike have the rows of one decoding.
+pub struct Shared(pub Vec<(Arc<Bundle>, Rows)>);
+
+pub type Rows = OnceCell<Vec<Bytes>>;
+
+impl Shared {
+    pub fn new(bundles: impl Iterator<Item = Arc<Bundle>>) -> Self {
+        Self(bundles.map(|bundle| (bundle, OnceCell::new())).collect())
+    }
 }
 
 /// What a request's input holds.

@@ -10,9 +10,8 @@ use tailcut_transport::error::{Error, Reason};
 use tailcut_transport::models::{Listed, MOST_MODELS, models_in};
 
 use super::infer::PARTIAL_MARGIN;
-use super::photo::Shared;
 use super::reply::Reply;
-use super::request::{Request, Target};
+use super::request::{Request, Shared, Target};
 use super::{Caller, Edge};
 use crate::dispatch::Entry;
 

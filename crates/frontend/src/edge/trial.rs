@@ -1,19 +1,14 @@
-//! Compares two versions on real traffic: counts what a canary misses, and draws requests for the mirror.
+//! Compares two versions on real traffic: what a request carries during a trial, and how it is counted.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use tailcut_bundle::{Bundle, Manifest};
-use tailcut_core::frontend::{Miss, Refusal};
+use tailcut_core::frontend::{Priority, Refusal};
 use tailcut_fleet::Served;
 use tailcut_fleet::rollout::{Ending, Ticket, Trial};
-
-use super::Edge;
-use super::mirror::Sample;
-use super::request::Request;
-use crate::dispatch::Prediction;
-
-type Row = Result<Prediction, Miss>;
+use tokio::sync::OwnedSemaphorePermit;
 
 /// Goes with a request that was given its version during a trial. However that request ends, it is
 /// counted: one that is dropped before its answer, as when the version turns it away, is a miss.
@@ -21,17 +16,35 @@ type Row = Result<Prediction, Miss>;
 pub struct TrialEntry {
     /// No version could have answered in its time.
     pub is_hopeless: bool,
-    trial: Arc<Trial>,
+    pub trial: Arc<Trial>,
     /// `None` if the request named the new version. Then only the time of its answer is noted.
     ticket: Option<Ticket>,
     old: Arc<Bundle>,
-    new: Arc<Bundle>,
-    mirror_share: f64,
-    sample: Option<Box<Sample>>,
+    pub new: Arc<Bundle>,
+    pub mirror_share: f64,
+    pub sample: Option<Box<Sample>>,
     /// When its rows became queries, and the time that they had.
-    sent: Option<(Instant, Duration)>,
+    pub sent: Option<(Instant, Duration)>,
     /// Set once its rows have all ended.
-    ending: Option<Ending>,
+    pub ending: Option<Ending>,
+}
+
+/// A request that has been drawn for mirroring.
+pub struct Sample {
+    pub old: Arc<Bundle>,
+    pub new: Arc<Bundle>,
+    pub trial: Arc<Trial>,
+    pub id: Option<Arc<str>>,
+    pub priority: Priority,
+    /// `None` if both versions take the same rows.
+    pub originals: Option<Originals>,
+}
+
+/// A request's rows, before any photo among them was decoded.
+pub struct Originals {
+    pub rows: Vec<Bytes>,
+    pub is_photos: bool,
+    pub _places: OwnedSemaphorePermit,
 }
 
 impl TrialEntry {
@@ -96,37 +109,4 @@ fn take_the_same_requests(old: &Manifest, new: &Manifest) -> bool {
     old.input == new.input
         && old.output.is_absent() == new.output.is_absent()
         && old.outputs().eq(new.outputs())
-}
-
-impl Edge {
-    /// Decides whether to mirror a request, while it still has its client's photos.
-    pub(super) fn draw_for_mirror(&self, request: &mut Request) {
-        let Some(mut on_trial) = request.target.on_trial.take() else { return };
-        if rand::random_bool(on_trial.mirror_share) {
-            let sample = self.mirror.sample(request, on_trial.new.clone(), on_trial.trial.clone());
-            on_trial.sample = sample.map(Box::new);
-        }
-        request.target.on_trial = Some(on_trial);
-    }
-
-    /// Takes note of how a batch ended that was given `allowed` to run.
-    pub(super) fn compare_versions(
-        &self,
-        on_trial: &mut TrialEntry,
-        batch: &Request,
-        rows: &[Row],
-        allowed: Duration,
-    ) {
-        let refusal = rows.iter().find_map(|row| Some(row.as_ref().err()?.refusal));
-        on_trial.ending = on_trial.sent.map(|(at, allowed)| match refusal {
-            Some(refusal) => Ending::Missed { refusal, allowed },
-            None => Ending::Answered { took: at.elapsed() },
-        });
-        if on_trial.mirror_share > 0.0 {
-            self.mirror.note(rows);
-        }
-        if let Some(sample) = on_trial.sample.take() {
-            self.mirror.compare(*sample, &batch.rows, rows, allowed);
-        }
-    }
 }

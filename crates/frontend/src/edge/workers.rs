@@ -20,6 +20,7 @@ use tailcut_photo::MOST_THREADS;
 use tokio::sync::oneshot;
 use tokio::time::timeout_at;
 
+use super::slowness::Slowness;
 use tailcut_transport::TIMER_SLACK;
 use tailcut_transport::error::Error;
 use tailcut_transport::triage::wait_turn;
@@ -83,13 +84,19 @@ pub struct Workers {
     threads: usize,
     threads_for_photos: usize,
     queues: Mutex<HashMap<(Tenant, Work), Arc<Queue>>>,
+    slowness: Arc<[Slowness; Work::Mirror as usize + 1]>,
 }
 
 impl Workers {
     /// Each tenant may use `threads` for each kind of [`Work`]. They start when they are needed.
     pub fn new(threads: usize) -> Self {
         LazyLock::force(&STARTER);
-        Self { threads, threads_for_photos: threads, queues: Mutex::default() }
+        Self {
+            threads,
+            threads_for_photos: threads,
+            queues: Mutex::default(),
+            slowness: Arc::default(),
+        }
     }
 
     pub fn with_photos(self, threads_for_photos: usize) -> Self {
@@ -98,9 +105,17 @@ impl Workers {
 
     /// How many photos are being decoded or wait to be, without those in the background.
     pub fn photos(&self) -> usize {
+        self.jobs(Work::is_live_photo)
+    }
+
+    pub fn has_background_photos(&self) -> bool {
+        self.jobs(|work| work == Work::BackgroundPhoto) > 0
+    }
+
+    fn jobs(&self, counts: impl Fn(Work) -> bool) -> usize {
         let queues = self.queues.lock().unwrap();
-        let live = queues.values().filter(|it| it.work.is_live_photo());
-        live.map(|it| it.waiting.load(SeqCst) + it.running.load(SeqCst)).sum()
+        let counted = queues.values().filter(|it| counts(it.work));
+        counted.map(|it| it.waiting.load(SeqCst) + it.running.load(SeqCst)).sum()
     }
 
     /// Runs `job`, or refuses in time for `deadline`: a job may be long, or starved of CPU.
@@ -114,7 +129,7 @@ impl Workers {
         self.run_taking(Duration::ZERO, Duration::ZERO, work, tenant, deadline, job).await
     }
 
-    /// The same for a job that is known to take this long. It waits behind others only while it
+    /// Runs a job that is known to take this long. It waits behind others only while it
     /// would still leave this much time for what comes `afterwards`.
     pub async fn run_taking<T: Send + 'static>(
         &self,
@@ -129,8 +144,13 @@ impl Workers {
         if end_by < Instant::now() + takes {
             return Err(too_late());
         }
-        // A job that must wait is on a busy core, which may be half as quick.
-        let start_by = end_by - afterwards - 2 * takes;
+        let slowness = self.slowness.clone();
+        let start_by = end_by - afterwards - slowness[work as usize].applied_to(takes);
+        let job = move || {
+            let (began, result) = (Instant::now(), job());
+            slowness[work as usize].note(takes, began.elapsed(), result.is_ok());
+            result
+        };
         // After a freeze no thread is left, and starting one costs as much as several refusals.
         wait_turn(|| start_by.saturating_duration_since(Instant::now())).await;
         self.run_between(start_by, end_by, work, tenant, job).await

@@ -70,7 +70,7 @@ impl Body {
     }
 }
 
-/// Those that depend on more of the input than its shape.
+/// The nodes that depend on more of the input than its shape.
 fn reached(mut nodes: Vec<Node>, input: &str) -> std::iter::Peekable<std::vec::IntoIter<Node>> {
     let mut varying = HashSet::from([input.to_owned()]);
     nodes.retain(|node| {

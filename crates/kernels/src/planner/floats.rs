@@ -28,17 +28,42 @@ fn has_hard_swish(operator: &Operator) -> bool {
     operator.text("activation") == b"HardSwish"
 }
 
+/// A convolution's weights, and the order in which the runtime adds their products.
+pub(super) struct Sums {
+    /// Its outputs, the inputs of each, and the side of its window.
+    pub shape: [usize; 3],
+    /// See [`Filter::group`].
+    pub group: usize,
+    /// By output, input and tap.
+    pub weight: Box<dyn Fn(usize, usize, usize) -> f32>,
+}
+
+impl Sums {
+    pub fn of(operator: &Operator) -> Result<Self> {
+        let (block, (shape, weights)) = (runtime_block(), operator.shaped::<f32>(1)?);
+        let [outputs, inputs, height, width] = shape[..] else { bail!("it is not over images") };
+        ensure!(height == width && outputs.is_multiple_of(block));
+        ensure!(inputs < block || inputs.is_multiple_of(block));
+        // Zero times infinity is not zero.
+        ensure!(weights.iter().all(|it| it.is_finite()));
+        let together = if inputs < block { 1 } else { block };
+        let weight = Box::new(move |output: usize, input: usize, tap: usize| {
+            let (of_output, of_input) = (output & (block - 1), input & (together - 1));
+            let first = (output - of_output) * inputs + (input - of_input) * block;
+            weights[first * height * width + (tap * together + of_input) * block + of_output]
+        });
+        let group = if height == 1 && inputs >= block { POINTWISE_GROUP } else { together };
+        Ok(Self { shape: [outputs, inputs, height], group, weight })
+    }
+}
+
 /// With the size of its output.
 fn filter(operator: &Operator, input: Tensor, reads_zeros: bool) -> Result<(Filter, Tensor)> {
-    let block = runtime_block();
-    let ((shape, weights), window) = (operator.shaped::<f32>(1)?, operator.window(input)?);
-    let [outputs, inputs, height, width] = shape[..] else { bail!("it is not over images") };
-    let groups = operator.node.int("group").unwrap_or(1) as usize;
+    let Sums { shape: [outputs, inputs, size], group, weight } = Sums::of(operator)?;
+    let (window, groups) =
+        (operator.window(input)?, operator.node.int("group").unwrap_or(1) as usize);
     ensure!(groups == 1 || (groups, inputs) == (outputs, 1) && Separable::supports(window));
-    ensure!([height, width] == [window.size; 2] && inputs * groups == input.words);
-    ensure!(outputs.is_multiple_of(block) && (inputs < block || inputs.is_multiple_of(block)));
-    // Zero times infinity is not zero.
-    ensure!(weights.iter().all(|it| it.is_finite()));
+    ensure!(size == window.size && inputs * groups == input.words);
     let limits = operator.node.attribute("activation_params").map(|it| &it.floats[..]);
     let limits = match (operator.text("activation"), limits) {
         (b"", _) | (b"HardSwish", None) => Limits::NONE,
@@ -46,14 +71,6 @@ fn filter(operator: &Operator, input: Tensor, reads_zeros: bool) -> Result<(Filt
         (b"Clip", Some(&[least, most])) => Limits::new(least, most),
         _ => bail!("there is no kernel for its activation"),
     };
-    let together = if inputs < block { 1 } else { block };
-    let weight = Box::new(move |output: usize, input: usize, tap: usize| {
-        let (of_output, of_input) = (output & (block - 1), input & (together - 1));
-        let first = (output - of_output) * inputs + (input - of_input) * block;
-        weights[first * height * width + (tap * together + of_input) * block + of_output]
-    });
-    let is_pointwise = window.size == 1 && inputs >= block;
-    let group = if is_pointwise { POINTWISE_GROUP } else { together };
     let bias = operator.list_or_zeros(2, outputs)?;
     let filter = Filter { window, inputs, group, weight, bias, limits, reads_zeros };
     Ok((filter, window.output(input, outputs)))
@@ -132,10 +149,9 @@ impl<'a> Planner<'a> {
         let addend = self.addend(operator, output)?;
         let Filter { window, limits, .. } = filter;
         let (input, output) = (self.pad(input.tensor, window, 0), self.allocate(output, 1));
-        let pack =
-            |part| filter.pack((&mut self.packed, self.lanes), (input, 0), part, 0..output.words);
-        let (matrices, stride) = ((0..filter.parts()).map(pack).collect(), window.stride);
-        self.push(Convolution { input, stride, matrices, addend, limits, output }, 0);
+        let packed = (&mut self.packed, self.lanes);
+        let layer = Convolution::new(packed, &filter, (input, addend), output);
+        self.push(layer, 0);
         if has_hard_swish(operator) {
             self.push(HardSwish(output), 0);
         }

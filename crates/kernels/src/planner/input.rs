@@ -5,9 +5,10 @@ use tailcut_bundle::onnx::{FLOAT, UINT8};
 
 use super::operator::Operator;
 use super::{Axes, Planner, Value};
-use crate::input::{Form, Input, PATCH, Step, Unpack};
+use crate::input::{Input, Step};
 use crate::quantised::Scale;
 use crate::tensor::Tensor;
+use crate::unpack::{Form, PATCH, Unpack};
 
 impl<'a> Planner<'a> {
     /// Takes those operators, and the stem if there is one.

@@ -8,6 +8,7 @@ use crate::quantised::{
     Addition, Combine, Dense, Depthwise, Ending, Filter, Finish, Layout, Quantise, Quantiser,
     Scale, Winograd,
 };
+use crate::simd::InstructionSet;
 use crate::tensor::{Tensor, Window};
 
 pub(super) const OUT_OF_RANGE: &str = "its scales are too far apart";
@@ -131,7 +132,9 @@ impl<'a> Planner<'a> {
             && *self.uses_winograd.entry(name).or_insert(pays);
         let window =
             if uses_winograd { Winograd::padding(&filter, output.tensor) } else { filter.window };
-        let is_plain = window.pads == [0; 4] && filter.groups == 1 && !uses_winograd;
+        // AMX needs a pixel's channels together, and pays for moving them if each has many products.
+        let is_for_amx = self.set == InstructionSet::Amx && filter.outputs() >= 64;
+        let is_plain = window.pads == [0; 4] && filter.groups == 1 && !uses_winograd && !is_for_amx;
         let mut input = if is_plain { input } else { self.by_pixel(input) };
         input.tensor = self.pad(input.tensor, window, u32::from_le_bytes([filter.input_zero; 4]));
         let ending = self.ending((name, output), filter.output_zero, input.tensor)?;
@@ -181,7 +184,8 @@ impl<'a> Planner<'a> {
     fn dense(&mut self, filter: &Filter, input: Value, ending: Ending) {
         let input = self.layout(input);
         let layer = Dense::new((&mut self.packed, self.set), filter, input, ending);
-        self.push(layer, 0);
+        let scratch = layer.scratch();
+        self.push(layer, scratch);
     }
 
     /// For the convolution that reads `input` and gives `name`. It takes a sum that follows.

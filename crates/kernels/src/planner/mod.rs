@@ -3,6 +3,7 @@
 mod body;
 mod floats;
 pub(crate) mod head;
+mod identity;
 mod input;
 mod int8;
 pub(crate) mod operator;
@@ -33,7 +34,7 @@ use crate::weights::Weights;
 
 /// The domain of the runtime's operators on floats whose channels are in blocks.
 const BLOCKED: &str = "com.microsoft.nchwc";
-/// That of its operators on bytes.
+/// The domain of the runtime's operators on bytes.
 const QUANTISED: &str = "com.microsoft";
 
 #[derive(Clone, Copy)]
@@ -77,7 +78,7 @@ impl Axes {
 struct Planner<'a> {
     set: InstructionSet,
     lanes: usize,
-    /// Those that are still to be planned.
+    /// The operators that are still to be planned.
     operators: &'a [Operator<'a>],
     values: HashMap<&'a str, Value>,
     mappings: HashMap<&'a str, Mapping>,
@@ -96,6 +97,8 @@ pub struct Split {
     pub network: Network,
     /// A model of all that follows it.
     pub head: Vec<u8>,
+    /// Networks with the same one give the same bits for every input, on any instruction set.
+    pub identity: u64,
 }
 
 /// So many images, of so many channels, rows and columns.
@@ -139,7 +142,11 @@ impl Network {
         }
         let split = |count| {
             let (network, port) = part(count).plan(shapes, model.len())?;
-            Ok(Split { network, head: head::after(&model, &port)? })
+            Ok(Split {
+                network,
+                head: head::after(&model, &port)?,
+                identity: part(count).identity()?,
+            })
         };
         let classifier = bytes(&["QGemm"]).filter(|&it| it > convolutions);
         classifier.and_then(|it| split(it).ok()).map_or_else(|| split(convolutions), Ok)

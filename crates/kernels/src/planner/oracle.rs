@@ -40,6 +40,11 @@ impl<'a> Oracle<'a> {
         Self { evaluate, preamble, answers: RefCell::default() }
     }
 
+    pub fn hash_of_answers(&self) -> u64 {
+        let hash = |it: &Vec<f32>| XxHash3_64::oneshot(bytemuck::cast_slice(it));
+        self.answers.borrow().values().map(hash).fold(0, u64::wrapping_add)
+    }
+
     /// The last operator's output as floats, when the tensors that they read are as `given`.
     pub fn ask(&self, operators: &[Operator], given: Vec<onnx::Tensor>) -> Result<Vec<f32>> {
         let (mut graph, mut read) = (Vec::new(), Vec::new());

@@ -34,7 +34,11 @@ impl Planner<'_> {
         let to = operator.scale(1)?;
         Ok(match then {
             Then::Nothing => None,
-            Then::Mean => Some(self.squeeze(&image, [image.of.tensor.pixels() as f32, 1.0], to)),
+            Then::Mean { axes } => {
+                let (by, is_of_planes) =
+                    ([image.of.tensor.pixels() as f32, 1.0], image.of.axes == Axes::ChannelsFirst);
+                Some(Value { axes, ..self.squeeze((&image, is_of_planes), by, to) })
+            }
             Then::Times(gate) => {
                 Some(self.excite((&image, &gate), Rounding::Quantised(Quantiser::new(to))))
             }
@@ -84,7 +88,7 @@ impl Planner<'_> {
         );
         ensure!(image.of.axes == axes && pixels <= 1 << 16);
         let factor = scale / (to.scale * pixels as f32);
-        Ok(self.squeeze(&image, [1.0, factor], Scale { scale: 1.0, ..to }))
+        Ok(self.squeeze((&image, false), [1.0, factor], Scale { scale: 1.0, ..to }))
     }
 
     pub(super) fn average_pool(&mut self, operator: &Operator) -> Result<Value> {
@@ -181,10 +185,13 @@ impl Planner<'_> {
         Ok(whole)
     }
 
-    fn squeeze(&mut self, image: &Table, by: [f32; 2], to: Scale) -> Value {
+    fn squeeze(&mut self, (image, is_of_planes): (&Table, bool), by: [f32; 2], to: Scale) -> Value {
         let ([divisor, factor], quantiser) = (by.map(f32::to_bits), Quantiser::new(to));
         let output = self.allocate(Tensor { height: 1, width: 1, ..image.of.tensor }, 1);
-        self.push(Squeeze { input: self.mapped(image), divisor, factor, quantiser, output }, 0);
+        self.push(
+            Squeeze { input: self.mapped(image), is_of_planes, divisor, factor, quantiser, output },
+            0,
+        );
         Value { tensor: output, is_in_planes: false, ..image.of }
     }
 }

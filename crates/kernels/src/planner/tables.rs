@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use super::operator::Operator;
 use super::oracle::constant;
 use super::{Axes, Planner, QUANTISED, Value, readers};
-use crate::quantised::{Lookup, Scale};
+use crate::quantised::{Lookup, Scale, sum_of_plane};
 use crate::tensor::Tensor;
 
 /// The runtime says what these give for each byte.
@@ -49,7 +49,10 @@ pub(super) struct Table {
 #[derive(Clone)]
 pub(super) enum Then {
     Nothing,
-    Mean,
+    /// With the axes of the result.
+    Mean {
+        axes: Axes,
+    },
     Times(Table),
 }
 
@@ -142,7 +145,8 @@ impl<'a> Planner<'a> {
             }
             ("", "ReduceMean", [(_, false)]) => {
                 self.check_mean(operator, first.of)?;
-                (first, false, Then::Mean)
+                let axes = if node.int("keepdims") == Some(0) { Axes::Flat } else { first.of.axes };
+                (first, false, Then::Mean { axes })
             }
             _ if is_elementwise(operator) && is_of_one_image => {
                 let mut constants =
@@ -224,7 +228,7 @@ impl<'a> Planner<'a> {
         Ok(Some((table.into_iter().ne(0..=u8::MAX).then(|| table.into()), reader)))
     }
 
-    /// It must be over the pixels, in their order. Another order would seldom change a byte, so the probes
+    /// It must be over the pixels, in the kernel's order. Another order would seldom change a byte, so the probes
     /// could miss it.
     fn check_mean(
         &self,
@@ -233,21 +237,24 @@ impl<'a> Planner<'a> {
     ) -> Result<()> {
         let listed = operator.input(1).map(|_| operator.shaped::<i64>(1)).transpose()?;
         let over = listed.as_ref().map_or(operator.ints("axes"), |it| &it.1);
-        if axes != Axes::ChannelsLast
-            || !matches!(over, [1, 2] | [2, 1])
-            || operator.node.int("keepdims") == Some(0)
-        {
-            bail!(NO_KERNEL);
-        }
+        let mut over = Vec::from_iter(over.iter().map(|it| it.rem_euclid(4)));
+        over.sort_unstable();
+        let (pixels, Tensor { height, width, .. }) = (tensor.pixels(), tensor);
+        let shape = match (axes, &over[..]) {
+            (Axes::ChannelsLast, [1, 2]) => [1, height, width, channels],
+            (Axes::ChannelsFirst, [2, 3]) => [1, channels, height, width],
+            _ => bail!(NO_KERNEL),
+        };
         let noise = |it: usize| 1.0 / (1 + it * it % 1009) as f32;
         let values = Vec::from_iter((0..tensor.pixels() * channels).map(noise));
-        let sum = |first| values[first..].iter().step_by(channels).fold(0.0, |sum, it| sum + it);
-        let ours = Vec::from_iter((0..channels).map(|it| sum(it) / tensor.pixels() as f32));
-        let given = constant(
-            &operator.node.inputs[0],
-            &[1, tensor.height, tensor.width, channels],
-            &values,
-        );
+        let sum = |channel: usize| match axes {
+            Axes::ChannelsFirst => {
+                sum_of_plane((channel, pixels), |it| values[channel * pixels + it], |a, b| a + b)
+            }
+            _ => values[channel..].iter().step_by(channels).fold(0.0, |sum, it| sum + it),
+        };
+        let ours = Vec::from_iter((0..channels).map(|it| sum(it) / pixels as f32));
+        let given = constant(&operator.node.inputs[0], &shape, &values);
         let theirs = self.oracle.ask(std::slice::from_ref(operator), vec![given])?;
         ensure!(ours == theirs, "the runtime sums it in another order");
         Ok(())

@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use super::panels::{Packer, Panel, Panels, Prefetcher};
+use super::panels::{Factors, Packer, Panel, Panels, Prefetcher};
 use super::{Filter, Layout, rectify, requantise, store_narrow};
 use crate::run::{Pieces, Run};
 use crate::simd::{InstructionSet, PAIR, Vector, entered, load, specialise};
@@ -71,10 +71,10 @@ impl Depthwise {
         let parts = |&it: &i16| it.unsigned_abs().div_ceil(limits[usize::from(it > 0)] as u16);
         let parts = usize::from(filter.weights.iter().map(parts).fold(1, u16::max));
         let panels = Parts::new(filter.outputs().div_ceil(lanes), if lanes == 8 { 2 } else { 3 });
-        let packer = expansion.map(|it| Packer::new(it, set, panels.iter()));
+        let packer = expansion.map(|it| Packer::new((it, input), set, panels.iter()));
         let groups = Vec::from_iter(panels.iter().map(|vectors| {
             let start = packed.len();
-            let expansion = packer.as_ref().map(|it| it.pack(packed, vectors.clone()));
+            let expansion = packer.as_ref().map(|it| it.pack(packed, vectors.clone(), 4));
             for channels in vectors.clone().map(|it| it * lanes..(it + 1) * lanes) {
                 filter.pack_header(packed, channels.clone());
                 for part in 0..parts {
@@ -95,7 +95,7 @@ impl Depthwise {
         let padded = window.padded(input.tensor);
         Self {
             input,
-            expansion: packer.map(|it| it.finish(input)),
+            expansion: packer.map(Packer::finish),
             activation,
             window,
             groups,
@@ -140,7 +140,7 @@ impl Depthwise {
     /// `M` pixels at a time, of which each `R` are a quad. Its other bytes are of no use.
     unsafe fn expand<V: Vector, const N: usize, const M: usize, const R: usize>(
         &self,
-        (matrix, panel): (&Panels, (&Panel, *const f32)),
+        panel: Factors,
         places: &[(u32, u32)],
         (from, to): (*const f32, *mut f32),
         prefetcher: &mut Prefetcher,
@@ -156,8 +156,8 @@ impl Depthwise {
                     for (m, pixel) in pixels.iter_mut().enumerate() {
                         *pixel = from.add(place(m / R).0 as usize + m % R * pitch);
                     }
-                    let sums = matrix.multiply::<V, M, N>(pixels, panel, &mut ahead);
-                    let ratios = load::<V, N>(panel.1.add(N * V::LANES));
+                    let sums = panel.multiply::<V, M, N>(pixels, &mut ahead);
+                    let ratios = load::<V, N>(panel.start.add(N * V::LANES));
                     macro_rules! store {
                         ($round:ident, $zero:expr) => {
                             for quad in 0..M / R {
@@ -339,6 +339,7 @@ impl Pieces for Depthwise {
         let (whole, last) = places.split_at(rows.len() / 4 * input.tensor.width);
         unsafe {
             if let (Some(matrix), Some(panel)) = (&self.expansion, &group.expansion) {
+                let factors = matrix.factors::<V>((panel, weights), &mut run.lists.offsets);
                 let steps =
                     (rows.len() * input.tensor.width).div_ceil(V::LANES / 2) * matrix.rows();
                 let ahead = &mut Prefetcher::after(weights, group.weights.len(), steps);
@@ -350,7 +351,7 @@ impl Pieces for Depthwise {
                             (_, 1) => Self::expand::<V, 1, $many, $rows>,
                             (_, 2) => Self::expand::<V, 2, $many, $rows>,
                             _ => Self::expand::<V, 3, $many, $rows>,
-                        })(self, (matrix, (panel, weights)), $places, (from, quads), ahead)
+                        })(self, factors, $places, (from, quads), ahead)
                     };
                 }
                 expand!(whole, 4, [4 8]);

@@ -201,10 +201,52 @@ impl Pieces for Combine {
     }
 }
 
-/// Adds up each channel's pixels in their order, divides, multiplies and rounds.
+/// The runtime adds a plane in vectors of so many floats, which begin where the memory is aligned.
+const PACKET: usize = 4;
+
+/// Adds up the `pixels` of a channel as the runtime does if its image is in planes.
+#[inline(always)]
+pub fn sum_of_plane<T: Copy>(
+    (channel, pixels): (usize, usize),
+    value: impl Fn(usize) -> T,
+    add: impl Fn(T, T) -> T,
+) -> T {
+    let first = pixels.min((channel * pixels).wrapping_neg() % PACKET);
+    let packets = (pixels - first) / PACKET;
+    let (mut lanes, mut sum, mut before, mut after) = ([value(0); PACKET], value(0), 0, 1);
+    if packets > 0 {
+        for (lane, total) in lanes.iter_mut().enumerate() {
+            // Even packets and odd ones are added apart, but for a last even one.
+            let at = |packet| first + packet * PACKET + lane;
+            *total = value(at(packets - 1));
+            if packets > 1 {
+                let (mut even, mut odd) = (value(at(0)), value(at(1)));
+                for pair in 1..packets / 2 {
+                    (even, odd) =
+                        (add(even, value(at(2 * pair))), add(odd, value(at(2 * pair + 1))));
+                }
+                *total = if packets.is_multiple_of(2) {
+                    add(even, odd)
+                } else {
+                    add(add(even, odd), *total)
+                };
+            }
+        }
+        sum = add(add(lanes[0], lanes[2]), add(lanes[1], lanes[3]));
+        (before, after) = (first, first + packets * PACKET);
+    }
+    for pixel in (0..before).chain(after..pixels) {
+        sum = add(sum, value(pixel));
+    }
+    sum
+}
+
+/// Adds up each channel's pixels, divides, multiplies and rounds.
 #[derive(Hash)]
 pub struct Squeeze {
     pub input: Mapped,
+    /// Whether the sums are [those of planes](sum_of_plane), or in the pixels' order.
+    pub is_of_planes: bool,
     /// The bits of floats.
     pub divisor: u32,
     pub factor: u32,
@@ -218,7 +260,7 @@ impl Pieces for Squeeze {
     }
 
     unsafe fn run<V: Vector>(&self, piece: usize, run: &mut Run) {
-        let Self { ref input, divisor, factor, quantiser, output } = *self;
+        let Self { ref input, is_of_planes, divisor, factor, quantiser, output } = *self;
         let (from, to) = (run.at(input.layout.tensor), run.at(output));
         unsafe {
             entered!(
@@ -226,8 +268,25 @@ impl Pieces for Squeeze {
                 with_floats!(input, from, |float| {
                     for vector in input.layout.vectors::<V>(piece) {
                         let mut sum = V::splat(0.0);
-                        for pixel in 0..input.layout.tensor.pixels() {
-                            sum = sum.add(float!(vector, pixel));
+                        let pixels = input.layout.tensor.pixels();
+                        if is_of_planes {
+                            for channel in 0..PACKET {
+                                let all = sum_of_plane(
+                                    (channel, pixels),
+                                    #[inline(always)]
+                                    |pixel| float!(vector, pixel),
+                                    #[inline(always)]
+                                    |a: V, b| a.add(b),
+                                );
+                                let own: [u32; 16] = std::array::from_fn(|it| {
+                                    if it % PACKET == channel { !0 } else { 0 }
+                                });
+                                sum = sum.or(all.and(V::load(own.as_ptr().cast())));
+                            }
+                        } else {
+                            for pixel in 0..pixels {
+                                sum = sum.add(float!(vector, pixel));
+                            }
                         }
                         let mean = sum.div(V::splat_bits(divisor)).mul(V::splat_bits(factor));
                         quantiser.store(mean, to.add(vector * V::LANES / 4));

@@ -17,7 +17,7 @@ pub enum Finish {
     Bytes {
         zero: u8,
     },
-    /// Those bytes are the addition's first term, unless the addend is. The output may take the addend's place.
+    /// The layer's bytes are an addition's first term, unless the addend is. The output may take the addend's place.
     Sum {
         zero: u8,
         addend: Tensor,

@@ -15,6 +15,7 @@ pub use self::dense::Dense;
 pub use self::depthwise::Depthwise;
 pub use self::elementwise::{
     AveragePool, Combine, Excite, Lookup, Mapped, Quantise, Quantiser, Rounding, Squeeze,
+    sum_of_plane,
 };
 pub use self::ending::{Addition, Ending, Finish};
 pub use self::winograd::Winograd;
@@ -138,7 +139,8 @@ unsafe fn requantise<V: Vector>(sum: V, ratio: V) -> V {
 /// The bits of 2^23. A sum that began with them is that float plus itself, or less if it is negative.
 const WHOLE: u32 = 0x4b00_0000;
 
-/// The same for such a sum, in one instruction less. A negative one gives some result that is not positive.
+/// Like [`requantise`] in one instruction less, for a sum that began with [`WHOLE`]. A negative sum gives
+/// some result that is not positive.
 #[inline(always)]
 unsafe fn rectify<V: Vector>(sum: V, ratio: V) -> V {
     unsafe { ratio.mul(V::splat_bits(WHOLE | 1 << 31)).add_product(sum, ratio).to_integers() }

@@ -3,7 +3,12 @@
 use std::ops::Range;
 
 use super::{Filter, Layout};
-use crate::simd::{InstructionSet, PAIR, Vector, load, prefetch};
+use crate::amx::SIDE;
+use crate::saturating::{self, Counts};
+use crate::simd::{InstructionSet, Vector, load, prefetch};
+
+/// Tiles win if so many of each one's rows are of use.
+const FEWEST_USED: usize = 7;
 
 /// A panel has a few vectors of outputs: their biases, their ratios, and a row for each of `offsets`.
 ///
@@ -12,6 +17,8 @@ use crate::simd::{InstructionSet, PAIR, Vector, load, prefetch};
 pub struct Panels {
     /// For each row, where a pixel has the four bytes that it multiplies.
     offsets: Vec<u32>,
+    /// Whether they come in runs of [`SIDE`] neighbours, as tiles need.
+    pub is_tiled: bool,
 }
 
 #[derive(Hash)]
@@ -20,8 +27,7 @@ pub struct Panel {
     pub weights: Range<usize>,
     /// Where its group's channels begin in a pixel.
     pub first_word: usize,
-    /// The rows before the first can share their 16 bits in pairs. Those from the second on would saturate.
-    sorted: [usize; 2],
+    sorted: Counts,
 }
 
 /// One word of input channels at one tap. Weights beyond a byte's range are spread over several parts.
@@ -38,6 +44,8 @@ pub struct Packer<'a> {
     set: InstructionSet,
     words: usize,
     rows: Vec<Row>,
+    input: Layout,
+    is_tiled: bool,
 }
 
 fn part_of(weight: i16, part: usize) -> i8 {
@@ -48,7 +56,7 @@ fn part_of(weight: i16, part: usize) -> i8 {
 impl<'a> Packer<'a> {
     /// `panels` are in vectors. A filter with groups must be narrow.
     pub fn new(
-        filter: &'a Filter,
+        (filter, input): (&'a Filter, Layout),
         set: InstructionSet,
         panels: impl Iterator<Item = Range<usize>>,
     ) -> Self {
@@ -66,7 +74,27 @@ impl<'a> Packer<'a> {
         let rows = parts.into_iter().enumerate().flat_map(|(at, parts)| {
             (0..parts).map(move |part| Row { tap: at / words, word: at % words, part })
         });
-        Self { filter, set, words, rows: rows.collect() }
+        Self { filter, set, words, rows: rows.collect(), input, is_tiled: false }
+    }
+
+    /// Fills each run of neighbouring words up with rows of zeros, unless they would be most of it.
+    pub fn tile(&mut self) {
+        let (size, mut rows) = (self.filter.window.size, Vec::<Row>::new());
+        let follows =
+            |a: &Row, b: &Row| a.tap / size == b.tap / size && self.offset(a) + 1 == self.offset(b);
+        for run in self.rows.chunk_by(follows) {
+            rows.extend(run);
+            rows.resize(rows.len().next_multiple_of(SIDE), Row { part: 1, ..run[0] });
+        }
+        if self.filter.is_narrow() && rows.len() / SIDE * FEWEST_USED <= self.rows.len() {
+            (self.rows, self.is_tiled) = (rows, true);
+        }
+    }
+
+    fn offset(&self, &Row { tap, word, .. }: &Row) -> u32 {
+        let (size, words) = (self.filter.window.size, self.set.lanes() / 4);
+        let place = self.input.place(tap / size, tap % size);
+        (place + word / words * self.input.per_vector + word % words) as u32
     }
 
     /// The words of a pixel that these vectors of outputs read.
@@ -76,7 +104,8 @@ impl<'a> Packer<'a> {
         filter.first_input(vectors.start * set.lanes()) / 4..end.div_ceil(4)
     }
 
-    pub fn pack(&self, packed: &mut Vec<f32>, vectors: Range<usize>) -> Panel {
+    /// For tiles of so many pixels at most.
+    pub fn pack(&self, packed: &mut Vec<f32>, vectors: Range<usize>, pixels: usize) -> Panel {
         let Self { filter, set, words, .. } = *self;
         let (start, taps) = (packed.len(), filter.window.size.pow(2));
         let outputs = vectors.start * set.lanes()..vectors.end * set.lanes();
@@ -103,47 +132,27 @@ impl<'a> Packer<'a> {
                     f32::from_le_bytes(own[(row.part * taps + row.tap) * words + row.word]);
             }
         }
-        let sorted = if set.saturates() { sort(packed, at, width) } else { [0; 2] };
+        let sorted =
+            if set.saturates() { sort(packed, (at, width), pixels) } else { Counts::default() };
         Panel { vectors, weights: start..packed.len(), first_word, sorted }
     }
 
-    pub fn finish(self, input: Layout) -> Panels {
-        let (size, words) = (self.filter.window.size, self.set.lanes() / 4);
-        let offset = |&Row { tap, word, .. }| {
-            let place = input.place(tap / size, tap % size);
-            (place + word / words * input.per_vector + word % words) as u32
-        };
-        Panels { offsets: self.rows.iter().map(offset).collect() }
+    pub fn finish(self) -> Panels {
+        Panels {
+            offsets: self.rows.iter().map(|it| self.offset(it)).collect(),
+            is_tiled: self.is_tiled,
+        }
     }
 }
 
-/// Sorts the rows from `at` on, and appends their numbers. Returns where each kind ends.
-fn sort(packed: &mut Vec<f32>, at: usize, width: usize) -> [usize; 2] {
-    /// A row looks for a partner among so many.
-    const CANDIDATES: usize = 8;
+/// Sorts the rows from `at` on, and appends their numbers.
+fn sort(packed: &mut Vec<f32>, (at, width): (usize, usize), pixels: usize) -> Counts {
     let rows = packed.split_off(at);
-    let sums = Vec::from_iter(bytemuck::cast_slice::<_, [i8; 2]>(&rows).iter().map(|pair| {
-        let [a, b] = pair.map(i16::from);
-        [a.max(0) + b.max(0), -a.min(0) - b.min(0)]
-    }));
-    let sums = Vec::from_iter(sums.as_flattened().chunks(4 * width));
-    let fit =
-        |a: &[i16], b: &[i16]| a.iter().zip(b).fold(true, |all, (a, b)| all & (a + b <= PAIR));
-    let (mut paired, mut single, mut wide) = (Vec::new(), Vec::<usize>::new(), Vec::new());
-    for (row, own) in sums.iter().enumerate() {
-        let partner = single.iter().rev().take(CANDIDATES).position(|&it| fit(own, sums[it]));
-        match partner {
-            Some(back) => paired.extend([single.remove(single.len() - 1 - back), row]),
-            None if own.iter().all(|&it| it <= PAIR) => single.push(row),
-            None => wide.push(row),
-        }
-    }
-    let (ends, order) =
-        ([paired.len(), paired.len() + single.len()], [paired, single, wide].concat());
+    let (order, counts) = saturating::sort(&rows, width, saturating::largest_group(pixels));
     order.iter().for_each(|row| packed.extend(&rows[row * width..][..width]));
     packed.extend(order.iter().map(|&it| f32::from_bits(it as u32)));
     packed.resize(packed.len().next_multiple_of(8), 0.0);
-    ends
+    counts
 }
 
 impl Panels {
@@ -151,66 +160,73 @@ impl Panels {
         self.offsets.len()
     }
 
-    /// The sums of `M` pixels for a panel of `N` vectors, whose weights are at `start`.
+    /// Where each run of rows begins, if it is tiled.
+    #[inline(always)]
+    pub fn runs(&self) -> impl Iterator<Item = usize> + Clone {
+        self.offsets.chunks_exact(SIDE).map(|it| it[0] as usize)
+    }
+
+    /// For a panel whose weights are at `start`. If its rows are sorted, `room` gets their offsets.
+    #[inline(always)]
+    pub unsafe fn factors<'a, V: Vector>(
+        &'a self,
+        (panel, start): (&Panel, *const f32),
+        room: &'a mut Vec<u32>,
+    ) -> Factors<'a> {
+        let mut offsets = &self.offsets;
+        if V::SATURATES {
+            let at = (2 + self.rows()) * panel.vectors.len() * V::LANES;
+            let numbers = unsafe { std::slice::from_raw_parts(start.add(at).cast(), self.rows()) };
+            // A damaged number must not lead outside the table, since it is checked only afterwards.
+            let offset = |&number: &u32| offsets.get(number as usize).copied().unwrap_or(0);
+            room.clear();
+            room.extend(numbers.iter().map(offset));
+            offsets = room;
+        }
+        Factors { start, offsets, sorted: panel.sorted }
+    }
+}
+
+/// One panel, ready for use.
+#[derive(Clone, Copy)]
+pub struct Factors<'a> {
+    pub start: *const f32,
+    offsets: &'a [u32],
+    sorted: Counts,
+}
+
+impl Factors<'_> {
+    /// The sums of `M` pixels, if the panel has `N` vectors.
     #[inline(always)]
     pub unsafe fn multiply<V: Vector, const M: usize, const N: usize>(
-        &self,
+        self,
         pixels: [*const f32; M],
-        (panel, start): (&Panel, *const f32),
         ahead: &mut Prefetcher,
     ) -> [[V; N]; M] {
+        let Self { start, offsets, sorted } = self;
         unsafe {
-            let mut sums = [load::<V, N>(start); M];
-            let mut row = start.add(2 * N * V::LANES);
-            macro_rules! add_row {
-                ($offset:expr, $add:ident) => {{
-                    ahead.step();
-                    let (offset, weights) = ($offset as usize, load::<V, N>(row));
-                    for m in 0..M {
-                        let bytes = V::splat(*pixels[m].add(offset));
-                        for n in 0..N {
-                            sums[m][n] = sums[m][n].$add(bytes, weights[n]);
-                        }
-                    }
-                    row = row.add(N * V::LANES);
-                }};
+            let (mut sums, mut row) = ([load::<V, N>(start); M], start.add(2 * N * V::LANES));
+            if V::SATURATES {
+                // A lone pixel uses a line of weights in each row. More leave time to fetch fewer.
+                let fetch = |rows: usize| {
+                    (0..rows).for_each(|it| {
+                        if M == 1 || it % 2 == 0 { ahead.step() } else { ahead.skip() }
+                    })
+                };
+                return saturating::multiply(sums, pixels, (row, offsets, sorted), fetch);
             }
-            if !V::SATURATES {
-                // Or the compiler copies every sum for the case of no rows.
-                std::hint::assert_unchecked(!self.offsets.is_empty());
-                for &offset in &self.offsets {
-                    add_row!(offset, add_byte_products);
-                }
-                return sums;
-            }
-            let numbers = row.add(self.rows() * N * V::LANES).cast::<u32>();
-            // A damaged number must not lead outside the table, since it is checked only afterwards.
-            let last = self.rows() - 1;
-            let offset =
-                |at: usize| *self.offsets.get_unchecked(last.min(*numbers.add(at) as usize));
-            let [paired, single] = panel.sorted;
-            for pair in 0..paired / 2 {
+            // Or the compiler copies every sum for the case of no rows.
+            std::hint::assert_unchecked(!offsets.is_empty());
+            for &offset in offsets {
                 ahead.step();
-                ahead.step();
-                let offsets = [offset(2 * pair) as usize, offset(2 * pair + 1) as usize];
-                let weights = [load::<V, N>(row), load::<V, N>(row.add(N * V::LANES))];
+                let weights = load::<V, N>(row);
                 for m in 0..M {
-                    let bytes = [
-                        V::splat(*pixels[m].add(offsets[0])),
-                        V::splat(*pixels[m].add(offsets[1])),
-                    ];
+                    let bytes = V::splat(*pixels[m].add(offset as usize));
                     for n in 0..N {
-                        sums[m][n] =
-                            sums[m][n].add_two_byte_products(bytes, [weights[0][n], weights[1][n]]);
+                        sums[m][n] = sums[m][n].add_byte_products(bytes, weights[n]);
                     }
                 }
-                row = row.add(2 * N * V::LANES);
-            }
-            for at in paired..single {
-                add_row!(offset(at), add_byte_products);
-            }
-            for at in single..self.rows() {
-                add_row!(offset(at), add_any_byte_products);
+                row = row.add(N * V::LANES);
             }
             sums
         }
@@ -229,9 +245,20 @@ impl Prefetcher {
         Self { next: panel.wrapping_add(words).cast(), pace: (4 * words).div_ceil(steps).min(64) }
     }
 
+    /// For one of few turns, which must each fetch several lines.
+    #[inline(always)]
+    pub fn steps(&mut self, count: usize) {
+        (0..count).for_each(|_| self.step());
+    }
+
     #[inline(always)]
     pub fn step(&mut self) {
         prefetch(self.next.cast());
+        self.skip();
+    }
+
+    #[inline(always)]
+    fn skip(&mut self) {
         self.next = self.next.wrapping_add(self.pace);
     }
 }

@@ -110,7 +110,8 @@ impl Winograd {
         // Plain AVX2 takes two instructions for a product of halves, and about three for one of bytes.
         let (halves, bytes) = if set.saturates() { (2, 3) } else { (1, 1) };
         let of_tile = 36 * halves + 520 / filter.inputs + 280 / filter.outputs();
-        down * across * of_tile + 130 < output.pixels() * 9 * bytes / 2
+        set != InstructionSet::Amx
+            && down * across * of_tile + 130 < output.pixels() * 9 * bytes / 2
     }
 
     /// The filter's own padding, and what fills the last tiles up.

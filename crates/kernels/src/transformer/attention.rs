@@ -4,8 +4,9 @@
 //! of shares or values. Words are made of two vectors, so the planner puts the even channels of
 //! queries and keys in one and the odd ones in the next, and scores have their tokens in that order.
 
-use super::phases::Float;
-use super::product::{Outputs, PANEL, Product, ROWS, WIDEST, each, larger, pair, reduce, tile};
+use super::blocks::{PANEL, WIDEST};
+use super::float::Float;
+use super::product::{Outputs, Product, ROWS, each, larger, pair, reduce, tile};
 use super::tables::Tables;
 use crate::simd::Vector;
 

@@ -8,9 +8,13 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use memmap2::MmapMut;
 use twox_hash::XxHash3_64;
 
-use super::product::{PANEL, WIDEST};
 use crate::simd::Vector;
 use crate::weights;
+
+/// Outputs that are made together.
+pub const PANEL: usize = 64;
+/// The most words in a vector, and those in a line of the cache.
+pub const WIDEST: usize = 16;
 
 /// Blocks as the planner writes them. Each has a multiple of [`PANEL`] words.
 #[derive(Default)]

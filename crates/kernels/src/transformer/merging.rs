@@ -2,7 +2,8 @@
 
 use std::slice::{from_raw_parts, from_raw_parts_mut};
 
-use super::product::{PANEL, ROWS, larger};
+use super::blocks::PANEL;
+use super::product::{ROWS, larger};
 use super::tables::Tables;
 
 /// The length of a token's likeness, in whole numbers.

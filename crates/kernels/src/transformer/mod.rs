@@ -7,6 +7,7 @@
 mod attention;
 mod blocks;
 mod fingerprint;
+mod float;
 mod merging;
 mod parameters;
 mod phases;
@@ -25,7 +26,8 @@ use tailcut_bundle::{Datatype, InputTensor};
 use twox_hash::XxHash3_64;
 
 use self::blocks::Blocks;
-use self::phases::{Float, Phase};
+use self::float::Float;
+use self::phases::Phase;
 use self::tables::Sizes;
 use crate::crew::{self, Crew};
 use crate::simd::{InstructionSet, with_vector};

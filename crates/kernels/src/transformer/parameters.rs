@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use bytemuck::Pod;
 use tailcut_bundle::onnx::{self, Tensor};
 
-use super::phases::Float;
+use super::float::Float;
 
 pub const INT16: i32 = 5;
 

@@ -1,29 +1,16 @@
 //! The phases of a run, and the work of each one's pieces.
 
 use super::attention::Attention;
-use super::blocks::Reader;
+use super::blocks::{PANEL, Reader, WIDEST};
+use super::float::Float;
 use super::merging::{self, Merge};
-use super::product::{Matrix, Outputs, PANEL, Product, ROWS, WIDEST, each};
+use super::product::{Matrix, Outputs, Product, ROWS, each};
 use super::tables::{Sizes, Tables};
 use super::{stem, tokens};
 use crate::simd::{Vector, entered, prefetch};
 
 /// In a piece that works on whole tokens.
 const TOKENS: usize = 4 * ROWS;
-
-/// One that can be hashed.
-#[derive(Clone, Copy, Hash)]
-pub struct Float(u32);
-
-impl Float {
-    pub fn new(value: f32) -> Self {
-        Self(value.to_bits())
-    }
-
-    pub fn get(self) -> f32 {
-        f32::from_bits(self.0)
-    }
-}
 
 #[derive(Clone, Copy, Hash)]
 pub struct Activation {

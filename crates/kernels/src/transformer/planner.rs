@@ -8,11 +8,12 @@ use prost::Message;
 use tailcut_bundle::onnx::{self, Model, Port};
 
 use super::attention::{Attention, LARGEST_HEAD, MOST_HALF, MOST_SHARE};
-use super::blocks::{Blocks, Packed};
+use super::blocks::{Blocks, PANEL, Packed, WIDEST};
+use super::float::Float;
 use super::merging::{self, Merge};
 use super::parameters::{INT16, Parameters};
-use super::phases::{Activation, Float, Kind, Phase};
-use super::product::{LARGEST_GROUP, Matrix, PANEL, ROWS, WIDEST};
+use super::phases::{Activation, Kind, Phase};
+use super::product::{LARGEST_GROUP, Matrix, ROWS, sort_strips};
 use super::stem::MOST_PIXEL;
 use super::tables::Sizes;
 use super::{Encoder, Plan, Plans, fingerprint};
@@ -106,8 +107,9 @@ impl Encoder {
         let shape = [rows.unwrap_or(0), tokens as i64, width as i64];
         let head = head::after(&file, &Port::new(&output_name, onnx::FLOAT, &shape))?;
         // SAFETY: the processor has that instruction set.
-        let blocks = with_vector!(set, |V| unsafe { Blocks::new::<V>(packed) })?;
-        Ok((Self { checksum: plans.checksum(), plans, output_name, blocks }, head))
+        let blocks: std::io::Result<Blocks> =
+            with_vector!(set, |V| unsafe { Blocks::new::<V>(packed) });
+        Ok((Self { checksum: plans.checksum(), plans, output_name, blocks: blocks? }, head))
     }
 }
 
@@ -204,7 +206,7 @@ impl Planner {
         self.attend(given, kind != fingerprint::LAYER)?;
         let mut percent = None;
         if kind == fingerprint::MERGING {
-            let likeness = Linear::read(given, ("first", "likeness"), width, PANEL)?;
+            let likeness = self.linear(given, ("first", "likeness"), width, PANEL)?;
             let [kept @ 1..=100] = given.integers("percent")? else { bail!("it keeps no share") };
             ensure!(
                 given.integers("leading")? == [self.leading as i64]
@@ -216,15 +218,15 @@ impl Planner {
             self.begin(Kind::Choose { matrix: likeness.matrix, merge, percent: kept });
             self.pack(&likeness, |it| it, &[]);
         }
-        let mix = Linear::read(given, ("mix", "mix"), width, width)?;
+        let mix = self.linear(given, ("mix", "mix"), width, width)?;
         self.begin(Kind::Round { matrix: mix.matrix });
         self.add(&mix, false);
         if let Some(percent) = percent {
             self.begin_with_fewer(Kind::Join, |tokens| merging::kept(tokens, percent));
         }
 
-        let expand = Linear::read(given, ("expand", "expand"), width, hidden)?;
-        let project = Linear::read(given, ("project", "project"), hidden, width)?;
+        let expand = self.linear(given, ("expand", "expand"), width, hidden)?;
+        let project = self.linear(given, ("project", "project"), hidden, width)?;
         let terms =
             (0..5).map(|it| given.float(&format!("term{it}"))).collect::<Result<Vec<_>>>()?;
         let activation = Activation { reach: given.float("reach")?, terms: terms[..].try_into()? };
@@ -246,7 +248,7 @@ impl Planner {
         ensure!((0.0..=MOST_HALF).contains(&most) && heats.iter().all(|it| it.is_sign_positive()));
         let largest_sum = f64::from(most.ceil() * MOST_SHARE) * keys as f64;
         ensure!(largest_sum <= i32::MAX.into(), "a sum could overflow");
-        let read = |name| Linear::read(given, ("first", name), width, width);
+        let read = |name| self.linear(given, ("first", name), width, width);
         let (value, key, query) = (read("value")?, read("key")?, read("query")?);
 
         if is_weighted {
@@ -321,25 +323,29 @@ impl Planner {
         let Linear { matrix, outputs, weights, sums, scale, bias } = linear;
         let (columns, words) = (std::array::from_fn::<_, PANEL, _>(output), &mut self.packed.words);
         for (group, sums) in weights.chunks(matrix.group * outputs).zip(sums.chunks(*outputs)) {
+            let start = words.len();
             for four in group.chunks(4 * outputs) {
                 let word = |column| [0, 1, 2, 3].map(|row| four[row * outputs + column]);
                 words.extend(columns.map(|it| bytemuck::cast::<_, f32>(word(it))));
             }
+            let orders = matrix.set.saturates().then(|| sort_strips(&mut words[start..]));
             words.extend(columns.map(|it| sums[it]));
+            words.extend(orders.into_iter().flatten());
         }
         words.extend([scale, bias].into_iter().flat_map(|row| columns.map(|it| row[it])));
         self.end_block(extra);
     }
 }
 
-impl Linear {
+impl Planner {
     /// Products of the same `input` share its groups.
-    fn read(
+    fn linear(
+        &self,
         given: Parameters,
         (input, name): (&str, &str),
         inputs: usize,
         outputs: usize,
-    ) -> Result<Self> {
+    ) -> Result<Linear> {
         let (group, part) = (given.group(&format!("{input}.groups"))?, |it| format!("{name}.{it}"));
         ensure!(group <= LARGEST_GROUP && group % PANEL == 0 && inputs.is_multiple_of(group));
         let groups = inputs / group;
@@ -349,8 +355,8 @@ impl Linear {
             two.iter().zip(&two[outputs..]).map(|(&a, &b)| (i16::from(a) + i16::from(b)).abs())
         });
         ensure!(largest_pair.max() <= Some(PAIR), "`{name}` could saturate");
-        Ok(Self {
-            matrix: Matrix { group, groups },
+        Ok(Linear {
+            matrix: Matrix { group, groups, set: self.plans.set },
             outputs,
             weights,
             sums: given.floats(&part("sums"), &[groups, 1, outputs])?,

@@ -1,15 +1,15 @@
 //! Multiplying tokens in bytes by weights. All places count 32-bit words.
 
-use super::blocks::Reader;
-use crate::simd::{Vector, prefetch};
+use super::blocks::{PANEL, Reader, WIDEST};
+use crate::amx::{SIDE, Strip, Sums, Tiles};
+use crate::saturating::{self, Counts};
+use crate::simd::{InstructionSet, Vector, prefetch};
 
-/// Outputs that are made together.
-pub const PANEL: usize = 64;
 /// Tokens that are multiplied together.
 pub const ROWS: usize = 6;
 pub const LARGEST_GROUP: usize = 1024;
-/// The most words in a vector, and those in a line of the cache.
-pub const WIDEST: usize = 16;
+/// The tokens whose sums AMX keeps: those that it multiplies together, and the ones before them.
+const RING: usize = 4 * SIDE;
 /// How far the weights are fetched ahead of their use. A piece that runs for several images has
 /// fetched all of the next one's by its end.
 const AHEAD: [usize; 2] = [16 << 10, 80 << 10];
@@ -17,21 +17,76 @@ const AHEAD: [usize; 2] = [16 << 10, 80 << 10];
 /// A panel has, for each group of inputs, its weights with four inputs to a word, and their sums. Then
 /// come its scales, its biases, and perhaps one row that is for whoever takes the outputs.
 ///
+/// Where products saturate, a group's weights are in [sorted strips](sort_strips), whose orders follow its sums.
+///
 /// The input has a table for each group, whose rows are a token's bytes, their offset and their step.
 #[derive(Clone, Copy, Hash, PartialEq)]
 pub struct Matrix {
     pub group: usize,
     pub groups: usize,
+    pub set: InstructionSet,
 }
 
 impl Matrix {
     pub fn row_words(self) -> usize {
-        self.group / 4 + 2
+        // AMX reads whole lines of the cache sooner.
+        self.group / 4 + if self.set == InstructionSet::Amx { SIDE } else { 2 }
+    }
+
+    fn group_words(self) -> usize {
+        (self.group / 4 + 1) * PANEL + if self.set.saturates() { PANEL / STRIP * ORDER } else { 0 }
     }
 
     /// Within an input of so many `tokens`.
     pub fn place(self, tokens: usize, group: usize, token: usize) -> usize {
         (group * tokens.next_multiple_of(ROWS) + token) * self.row_words()
+    }
+}
+
+/// The columns of two vectors of AVX2.
+const STRIP: usize = 16;
+/// The words of a strip's order: its [`Counts`], and a byte with each row's number.
+const ORDER: usize = STRIP + LARGEST_GROUP / 16;
+
+/// Puts one strip of a group's `rows` after another, each sorted by itself. Returns their orders.
+pub fn sort_strips(rows: &mut [f32]) -> Vec<f32> {
+    let (whole, mut orders) = (rows.to_vec(), vec![0.0; PANEL / STRIP * ORDER]);
+    let strips = rows.chunks_mut(whole.len() / (PANEL / STRIP)).zip(orders.chunks_mut(ORDER));
+    for (number, (sorted, stored)) in strips.enumerate() {
+        let strip = Vec::from_iter(
+            whole.chunks(PANEL).flat_map(|it| &it[number * STRIP..][..STRIP]).copied(),
+        );
+        let (order, counts) = saturating::sort(&strip, STRIP, saturating::largest_group(ROWS / 2));
+        stored[..counts.len()].copy_from_slice(bytemuck::cast_slice(&counts));
+        let numbers = bytemuck::cast_slice_mut::<_, u8>(&mut stored[STRIP..]);
+        for ((row, to), number) in order.into_iter().zip(sorted.chunks_mut(STRIP)).zip(numbers) {
+            to.copy_from_slice(&strip[row * STRIP..][..STRIP]);
+            *number = row as u8;
+        }
+    }
+    orders
+}
+
+/// Like a [`tile`] of bytes, for the sorted strip with that `number` in a `group`.
+#[inline(always)]
+unsafe fn sorted_tile<V: Vector, const N: usize>(
+    (rows, step): Rows,
+    (group, number): (*const f32, usize),
+    words: usize,
+    mut each_turn: impl FnMut(),
+) -> [[V; N]; ROWS] {
+    unsafe {
+        let order = group.add((words + 1) * PANEL + number * ORDER);
+        let offsets = std::slice::from_raw_parts(order.add(STRIP).cast::<u8>(), words);
+        let strip = (group.add(number * words * STRIP), offsets, *order.cast::<Counts>());
+        let mut sums = [[V::splat(0.0); N]; ROWS];
+        for (half, sums) in sums.as_chunks_mut::<{ ROWS / 2 }>().0.iter_mut().enumerate() {
+            let tokens = std::array::from_fn(|it| rows.add((half * ROWS / 2 + it) * step));
+            *sums = saturating::multiply([[V::splat(0.0); N]; ROWS / 2], tokens, strip, |rows| {
+                (0..rows.div_ceil(2)).for_each(|_| each_turn())
+            });
+        }
+        sums
     }
 }
 
@@ -134,15 +189,18 @@ impl Product<'_> {
                 block,
                 #[inline(always)]
                 move |panel| match V::LANES {
-                    WIDEST => self.in_tiles::<V, 4>(panel, prepare, finish),
-                    _ => self.in_tiles::<V, 2>(panel, prepare, finish),
+                    WIDEST if self.matrix.set == InstructionSet::Amx => {
+                        self.in_tiles::<V, 4, true>(panel, prepare, finish)
+                    }
+                    WIDEST => self.in_tiles::<V, 4, false>(panel, prepare, finish),
+                    _ => self.in_tiles::<V, 2, false>(panel, prepare, finish),
                 },
             );
         }
     }
 
     #[inline(always)]
-    unsafe fn in_tiles<V: Vector, const N: usize>(
+    unsafe fn in_tiles<V: Vector, const N: usize, const IS_ON_AMX: bool>(
         self,
         panel: *const f32,
         prepare: impl Fn(usize),
@@ -151,18 +209,37 @@ impl Product<'_> {
         let Self { matrix, input, tokens, wanted, totals, turn: (image, images), .. } = self;
         let (words, step) = (matrix.group / 4, matrix.row_words());
         // Each turn of the inner loop fetches a little, since a burst would stall it.
-        let part = (words + 4) * PANEL / images;
+        let part = (matrix.group_words() + 3 * PANEL) / images;
         let turns = wanted.div_ceil(ROWS) * PANEL / (N * V::LANES) * words;
         let bytes = (4 * part).div_ceil(turns).min(4 * WIDEST);
+        let lines = (part / WIDEST).div_ceil(wanted.div_ceil(2 * SIDE) * 2 * words / SIDE);
         unsafe {
-            let scales = panel.add(matrix.groups * (words + 1) * PANEL);
+            let (tiles, mut ring) = (IS_ON_AMX.then(|| Tiles::take()), Sums::<RING>::new());
+            let scales = panel.add(matrix.groups * matrix.group_words());
             for group in 0..matrix.groups {
-                let weights = panel.add(group * (words + 1) * PANEL);
+                let weights = panel.add(group * matrix.group_words());
                 let (mut ahead, is_last) = (
                     weights.wrapping_add(AHEAD[usize::from(images > 1)] + image * part),
                     group + 1 == matrix.groups,
                 );
+                let mut summed = 0;
                 for first in (0..wanted).step_by(ROWS) {
+                    if let Some(tiles) =
+                        tiles.as_ref().filter(|_| summed < wanted.min(first + ROWS))
+                    {
+                        let upper = input.add(matrix.place(tokens, group, summed));
+                        let lower = (summed + SIDE < wanted).then(|| upper.add(SIDE * step));
+                        let strip =
+                            Strip { inputs: (upper, lower), step, weights: (weights, PANEL) };
+                        let sums = ring.start().add(summed % RING * PANEL);
+                        tiles.multiply(strip, (0..words).step_by(SIDE), sums, || {
+                            for _ in 0..lines {
+                                prefetch(ahead);
+                                ahead = ahead.wrapping_add(WIDEST);
+                            }
+                        });
+                        summed += 2 * SIDE;
+                    }
                     if is_last {
                         prepare(first);
                     }
@@ -170,11 +247,31 @@ impl Product<'_> {
                     for column in (0..PANEL).step_by(N * V::LANES) {
                         let (weights, totals) =
                             (weights.add(column), totals.add(first * PANEL + column));
-                        let mut x =
-                            tile::<V, N, true>((rows, step), (weights, PANEL), words, || {
+                        let mut x = [[V::splat(0.0); N]; ROWS];
+                        if IS_ON_AMX {
+                            // A row beyond those that are wanted may have no sums.
+                            each!(row < ROWS, n < N, {
+                                let row_of_sums = (first + row).min(wanted - 1) % RING;
+                                x[row][n] =
+                                    V::load(ring.start().add(row_of_sums * PANEL + n * V::LANES));
+                            });
+                        } else {
+                            let fetch = || {
                                 prefetch(ahead);
                                 ahead = ahead.wrapping_byte_add(bytes);
-                            });
+                            };
+                            x = match V::SATURATES {
+                                true => sorted_tile(
+                                    (rows, step),
+                                    (weights.sub(column), column / STRIP),
+                                    words,
+                                    fetch,
+                                ),
+                                false => {
+                                    tile::<V, N, true>((rows, step), (weights, PANEL), words, fetch)
+                                }
+                            };
+                        }
                         each!(row < ROWS, n < N, {
                             let [offset, size] = *rows.add(row * step + words).cast::<[f32; 2]>();
                             let sums = V::load(weights.add(words * PANEL + n * V::LANES));

@@ -1,6 +1,7 @@
 //! From an image to its first tokens, in whole numbers of 16 bits.
 
-use super::product::{PANEL, ROWS, each, tile};
+use super::blocks::PANEL;
+use super::product::{ROWS, each, tile};
 use super::tables::{Sizes, Tables};
 use crate::simd::Vector;
 

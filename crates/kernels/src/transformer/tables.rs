@@ -1,6 +1,7 @@
 //! The memory that a run works in. All places count 32-bit words.
 
-use super::product::{LARGEST_GROUP, PANEL, ROWS, WIDEST};
+use super::blocks::{PANEL, WIDEST};
+use super::product::{LARGEST_GROUP, ROWS};
 use crate::crew::MOST_THREADS;
 
 #[derive(Clone, Copy, Default, Hash)]
@@ -63,7 +64,7 @@ impl Sizes {
     fn lengths(&self) -> ([usize; 9], [usize; 7]) {
         let Self { width, hidden, span, image: [.., breadth], .. } = *self;
         let (rows, columns) = (self.rows(), self.tokens.next_multiple_of(2 * WIDEST));
-        let as_bytes = |channels: usize| channels / 4 + 2 * channels / PANEL;
+        let as_bytes = |channels: usize| channels / 4 + WIDEST * channels / PANEL;
         let wide = as_bytes(hidden).max(self.patch_words());
         let shared = [width, width, as_bytes(width), wide, 1, 1, width / WIDEST, 1, 1];
         let floats = (rows * hidden.clamp(2 * PANEL, LARGEST_GROUP)).max(ROWS * width).max(breadth);
@@ -83,7 +84,10 @@ impl Sizes {
 
     pub fn words(&self) -> usize {
         let (shared, own) = self.lengths();
-        self.images * shared.iter().sum::<usize>() + MOST_THREADS * own.iter().sum::<usize>()
+        let read_by_amx = WIDEST * (LARGEST_GROUP / 4 + WIDEST);
+        self.images * shared.iter().sum::<usize>()
+            + MOST_THREADS * own.iter().sum::<usize>()
+            + read_by_amx
     }
 
     /// For the image with that `number`.

@@ -58,8 +58,6 @@ pub struct ServiceTime {
     pub model: String,
     pub version: String,
     pub median_ms: f64,
-    /// The share of that which it would take in int8, if its bundle says.
-    pub int8_time: Option<f64>,
 }
 
 /// What became of one version's queries. Those that failed before it was known have empty names.

@@ -16,7 +16,7 @@ pub struct ServerSnapshot {
     pub draining: bool,
     /// Each loaded bundle's model and version.
     pub versions: Vec<(String, String)>,
-    /// Likewise for those that are out of service.
+    /// The model and version of each bundle that is out of service.
     pub withdrawn: Vec<(String, String)>,
     /// A version waits only for a second machine to confirm it, so a rolling update must go on to one.
     pub awaits_witness: bool,
@@ -43,6 +43,8 @@ pub struct JobCounts {
     /// Answered by the CPU, without a try in the backend or after one.
     pub on_cpu: u64,
     pub on_cpu_after_failure: u64,
+    /// Answered with the help of other lanes.
+    pub shared: u64,
     /// These two are of the jobs whose output was sent.
     pub queued: Histogram,
     pub ran: Histogram,
@@ -71,10 +73,15 @@ impl Snapshot for ServerSnapshot {
         )
         .with(&[("backend", "skipped")], jobs.on_cpu)
         .with(&[("backend", "failed")], jobs.on_cpu_after_failure);
+        text.counter("tailcut_server_shared_jobs_total", "Jobs that several lanes worked on.")
+            .value(jobs.shared);
         text.histogram("tailcut_server_queue_seconds", "How long jobs waited for a lane.")
             .buckets(&[], &jobs.queued);
-        text.histogram("tailcut_server_run_seconds", "How long jobs held a lane.")
-            .buckets(&[], &jobs.ran);
+        text.histogram(
+            "tailcut_server_run_seconds",
+            "How long jobs had a lane, summed over their lanes.",
+        )
+        .buckets(&[], &jobs.ran);
         text.counter(
             "tailcut_server_demand_seconds_total",
             "Time on work that was not redundant. Its summed rate is the servers that traffic fills.",

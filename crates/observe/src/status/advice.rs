@@ -3,7 +3,7 @@
 use tailcut_core::frontend::Cause;
 
 use super::timings::VersionTiming;
-use super::traffic::{Traffic, names, percent};
+use super::traffic::{Load, Traffic, names, percent};
 
 /// For a deadline that is promised at the 99.9th percentile.
 const MOST_MISSED: f64 = 0.001;
@@ -13,6 +13,8 @@ const MOST_OTHERWISE: f64 = 0.01;
 const MOST_REBUILT: f64 = 0.05;
 /// Beyond this, bursts queue.
 const BUSY: f64 = 0.7;
+/// What `tailcut plan` sizes frontends for.
+const FRONTEND_LOAD: f64 = 0.6;
 /// Servers that are less busy than this on average are mostly idle.
 const IDLE: f64 = 0.5;
 
@@ -47,7 +49,8 @@ impl Traffic {
                 self.slowest_version()
             )
         } else if let Some((name, _)) = self.busy_frontend() {
-            format!("Add frontends, or spread clients more evenly, as {name} is nearly full.")
+            let more = self.more_frontends(0.0);
+            format!("Add {more}, or spread clients more evenly, as {name} is nearly full.")
         } else if let Some(cause) = [Cause::Input, Cause::Client]
             .into_iter()
             .find(|&it| self.missed_by(it) > MOST_OTHERWISE)
@@ -87,19 +90,28 @@ impl Traffic {
         let share = |it: &VersionTiming| it.timing.inference_ms / it.timing.deadline_ms;
         let too_slow = self.timings.iter().filter(|it| !it.timing.fits());
         let worst = too_slow.max_by(|a, b| share(a).total_cmp(&share(b)));
-        worst.map(|it| format!(" {it}: {}.", it.remedy())).unwrap_or_default()
+        let rate =
+            |model| self.by_model.iter().find(|it| it.name == model).map_or(0.0, |it| it.queries);
+        worst.map(|it| format!(" {it}: {}.", it.remedy(rate(&*it.model)))).unwrap_or_default()
     }
 
     fn busy_frontend(&self) -> Option<&(String, f64)> {
         self.frontends.busiest.as_ref().filter(|(_, busy)| *busy > BUSY)
     }
 
+    fn more_frontends(&self, unmet: f64) -> String {
+        to_add(&self.frontends, unmet, FRONTEND_LOAD, "frontend")
+    }
+
     fn remedy(&self, cause: Cause, share: &str, warnings: &[String]) -> String {
         let (lost, unmet) = (self.lost(), percent(self.unmet()));
+        let servers = to_add(&self.servers, self.unmet(), BUSY, "server");
+        let waited = [Cause::Socket, Cause::OwnPause, Cause::Decoding].map(|it| self.missed_by(it));
+        let frontends = self.more_frontends(waited.iter().sum());
         match cause {
             Cause::Socket | Cause::OwnPause => match self.busy_frontend() {
                 Some((name, _)) => format!(
-                    "Add frontends, not servers, and check that {name} gets the CPU that it asks \
+                    "Add {frontends}, not servers, and check that {name} gets the CPU that it asks \
                      for: {share} of queries waited too long for one."
                 ),
                 None => format!(
@@ -108,7 +120,7 @@ impl Traffic {
                 ),
             },
             Cause::Decoding if self.busy_frontend().is_some() => format!(
-                "Add frontends, not servers, or have clients send smaller photos: {share} of \
+                "Add {frontends}, not servers, or have clients send smaller photos: {share} of \
                  queries could not be decoded in time."
             ),
             Cause::Decoding => format!(
@@ -129,14 +141,14 @@ impl Traffic {
                 self.costliest_model()
             ),
             Cause::NoRoom | Cause::ServerQueue if self.servers.busy < BUSY => format!(
-                "Add servers, or have clients spread their bursts: {unmet} of queries found no \
+                "Add {servers}, or have clients spread their bursts: {unmet} of queries found no \
                  room, though on average the servers are only {:.0}% busy.{}",
                 100.0 * self.servers.busy,
                 self.costliest_model()
             ),
             Cause::NoRoom | Cause::ServerQueue => {
                 format!(
-                    "Add servers: they had no room for {unmet} of queries.{}",
+                    "Add {servers}: there was no room for {unmet} of queries.{}",
                     self.costliest_model()
                 )
             }
@@ -166,6 +178,14 @@ impl Traffic {
     }
 }
 
+/// As many nodes as would leave all that `busy` with the `unmet` share of queries served too, and at
+/// least a tenth more, since bursts can fill nodes that are seldom busy.
+fn to_add(load: &Load, unmet: f64, busy: f64, kind: &str) -> String {
+    let growth = load.busy / (1.0 - unmet.min(0.95)) / busy - 1.0;
+    let more = (load.nodes as f64 * growth.max(0.1)).ceil().max(1.0);
+    format!("{more} {kind}{}", if more > 1.0 { "s" } else { "" })
+}
+
 #[cfg(test)]
 mod tests {
     use tailcut_core::frontend::Health;
@@ -173,7 +193,6 @@ mod tests {
     use super::*;
     use crate::metrics::{FrontendSnapshot, Minute, Minutes, ServerHealth};
     use crate::status::rates::Rates;
-    use crate::status::traffic::Load;
 
     /// Of 1,000 queries a second.
     fn traffic(missed_by: &[(&str, f64)], rebuilt_for_room: f64) -> Traffic {
@@ -191,7 +210,17 @@ mod tests {
     fn answers_rebuilt_for_want_of_room_are_unmet_demand() {
         assert_eq!(traffic(&[("no_room", 0.5)], 2.0).advice(&[]), "Nothing needs doing.");
         let advice = traffic(&[("no_room", 0.5)], 40.5).advice(&[]);
-        assert_eq!(advice, "Add servers: they had no room for 4.1% of queries.");
+        assert_eq!(advice, "Add 1 server: there was no room for 4.1% of queries.");
+    }
+
+    #[test]
+    fn the_nodes_to_add_would_carry_what_was_missed_too() {
+        let mut full = traffic(&[("no_room", 300.0)], 0.0);
+        (full.servers.nodes, full.servers.busy) = (20, 0.95);
+        assert!(full.advice(&[]).starts_with("Add 19 servers:"));
+        let mut decoding = traffic(&[("decoding", 100.0)], 0.0);
+        decoding.frontends = Load { nodes: 4, busy: 0.9, busiest: Some(("a".into(), 0.9)) };
+        assert!(decoding.advice(&[]).starts_with("Add 3 frontends, not servers"));
     }
 
     #[test]

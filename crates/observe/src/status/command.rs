@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use serde_json::Value;
+use tailcut_fleet::hints::complete;
 use tailcut_fleet::store::StoreArgs;
 use tailcut_fleet::{Kind, Member, Report, Status};
 
@@ -78,9 +79,14 @@ async fn show(args: Args) -> Result<()> {
     }
     let members = Vec::from_iter(status.nodes.iter().map(|node| node.member.clone()));
     let (frontends, servers) = ask(&web::client(PATIENCE), &members).await;
-    let timings = VersionTiming::all(&frontends, |name| {
+    let mut timings = VersionTiming::all(&frontends, |name| {
         status.models.iter().find(|it| it.model.name == name)?.settings.defaults.deadline_ms()
     });
+    for timing in &mut timings {
+        let model = status.models.iter().find(|it| it.model.name == timing.model);
+        let version = model.and_then(|it| it.model.versions.get(&timing.version));
+        timing.place = version.and_then(|it| it.place(&args.store.address()));
+    }
     let traffic = Traffic { timings, ..Traffic::new(&members, &frontends, &servers) };
     let advice = traffic.advice(&status.warnings);
     let models = Vec::from_iter(status.models.iter().map(|it| &*it.model.name));
@@ -97,7 +103,7 @@ async fn show(args: Args) -> Result<()> {
         serde_json::to_writer(&mut out, &Output { status, zones, traffic, advice, nodes })?;
         writeln!(out).and_then(|()| out.flush())?;
     } else {
-        println!("{status}{zones}{traffic}\n{advice}");
+        println!("{}", complete(&format!("{status}{zones}{traffic}\n{advice}")));
     }
     fault.map_or(Ok(()), |fault| bail!("the check failed: {fault}"))
 }

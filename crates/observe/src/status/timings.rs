@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use serde::Serialize;
-use tailcut_fleet::timing::{TRAIN_IN_INT8, Timing, configure_deadline};
+use tailcut_fleet::hints::quoted;
+use tailcut_fleet::timing::{Timing, configure_deadline};
 
 use crate::metrics::{FrontendSnapshot, Minute, Minutes};
 
@@ -14,6 +15,9 @@ pub struct VersionTiming {
     pub version: String,
     #[serde(flatten)]
     pub timing: Timing,
+    /// Where its bundle is stored.
+    #[serde(skip)]
+    pub place: Option<String>,
 }
 
 impl VersionTiming {
@@ -28,19 +32,21 @@ impl VersionTiming {
                 heard.entry((it.model.clone(), it.version.clone())).or_default().push(Timing {
                     inference_ms: it.median_ms,
                     deadline_ms: own_deadline_ms(&it.model).unwrap_or(now.deadline_ms),
-                    int8_time: it.int8_time,
                 });
             }
         }
         let medians = heard.into_iter().map(|((model, version), mut all)| {
             all.sort_by(|a, b| a.inference_ms.total_cmp(&b.inference_ms));
-            Self { model, version, timing: all[all.len() / 2] }
+            Self { model, version, timing: all[all.len() / 2], place: None }
         });
         medians.collect()
     }
 
-    pub fn remedy(&self) -> String {
-        self.timing.remedy(TRAIN_IN_INT8, &configure_deadline(&self.model))
+    /// It has so many queries a second.
+    pub fn remedy(&self, rate: f64) -> String {
+        let place = quoted(self.place.as_deref().unwrap_or("BUNDLE"));
+        let source = [place, format!("--rate {}", rate.ceil().max(1.0))];
+        self.timing.remedy(&self.model, &source, &configure_deadline(&self.model))
     }
 }
 

@@ -45,12 +45,16 @@ fn test_part(dir: &Path) -> Result<PathBuf> {
     })
 }
 
+pub(super) fn is_named_as_photo(path: &Path) -> bool {
+    let extension = path.extension().unwrap_or_default();
+    EXTENSIONS.iter().any(|known| extension.eq_ignore_ascii_case(known))
+}
+
 fn collect_photos(path: &Path, photos: &mut Vec<Image>) -> Result<()> {
     if path.is_dir() {
         return entries(path)?.iter().try_for_each(|entry| collect_photos(entry, photos));
     }
-    let extension = path.extension().unwrap_or_default();
-    if EXTENSIONS.iter().any(|known| extension.eq_ignore_ascii_case(known)) {
+    if is_named_as_photo(path) {
         photos.push(Image::File(path.to_path_buf()));
     }
     Ok(())

@@ -12,6 +12,8 @@ use anyhow::{Error, Result, anyhow};
 use bytes::Bytes;
 use image::DynamicImage;
 use image::metadata::Orientation;
+use rand::SeedableRng;
+use rand_pcg::Pcg64Mcg;
 use tailcut_bundle::Bundle;
 use tailcut_bundle::manifest::InputSpec;
 
@@ -64,12 +66,24 @@ impl Dataset {
         Ok(Self { input: manifest.input.clone(), images, labels: labels.filter(|_| has_classes) })
     }
 
+    /// Whether a file with this path in a data set's folder may be part of it.
+    pub fn reads(path: &Path) -> bool {
+        !name(path).starts_with('.')
+            && (folder::is_named_as_photo(path) || name(path).contains("-ubyte"))
+    }
+
     pub fn len(&self) -> usize {
         self.images.len()
     }
 
     pub fn is_empty(&self) -> bool {
         self.len() == 0
+    }
+
+    /// Up to so many indices, in the same random order each time. A folder is often sorted by class.
+    pub fn shuffled(&self, most: usize) -> impl Iterator<Item = usize> + use<> {
+        let mut rng = Pcg64Mcg::seed_from_u64(0);
+        rand::seq::index::sample(&mut rng, self.len(), self.len().min(most)).into_iter()
     }
 
     /// Image `index` as one row for the model, prepared just as a frontend prepares a photo.

@@ -301,7 +301,8 @@ impl<'a> Fit<'a> {
             _ => (0..side, span),
         };
         let kept = if axis == 1 { self.band.clone() } else { 0..span.count as usize };
-        Taps::new(span, pixels, kept, interpolation)
+        // Rounding is a call without the newer instructions.
+        dispatch!(Level::new(), _ => Taps::new(span, pixels, kept, interpolation))
     }
 
     /// What it has taken: converted, resized and turned upright.
@@ -395,5 +396,94 @@ pub fn image_of(width: u32, height: u32, channels: usize, pixels: Vec<u8>) -> Op
     match channels {
         1 => GrayImage::from_raw(width, height, pixels).map(DynamicImage::from),
         _ => RgbImage::from_raw(width, height, pixels).map(DynamicImage::from),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{Rng, SeedableRng};
+    use serde_json::json;
+
+    use super::*;
+
+    const MARGIN: [u8; 3] = [1, 128, 254];
+
+    fn random_spec(rng: &mut impl Rng) -> InputSpec {
+        let ([height, width], resize) = (
+            [(); 2].map(|()| rng.random_range(8..90)),
+            ["squeeze", "crop", "pad"][rng.random_range(0..3)],
+        );
+        let more = if resize == "crop" { rng.random_range(0..20) } else { 0 };
+        let filters =
+            ["bilinear", "bicubic", "lanczos", "nearest", "nearest-opencv", "bilinear-opencv"];
+        let recipe = json!({
+            "resize_to": [height + more, width + more], "interpolation": filters[rng.random_range(0..6)],
+            "rounding": "even", "pad_colour": MARGIN,
+        });
+        let spec = json!({
+            "name": "image", "datatype": "UINT8", "shape": [3, height, width], "layout": "CHW",
+            "mean": [0], "std": [1], "resize": resize, "recipe": recipe,
+        });
+        serde_json::from_value(spec).unwrap()
+    }
+
+    /// As a decoder gives it: in strips of any height, and with nonsense outside the part that is read.
+    fn in_strips(mut photo: RgbImage, fit: Fit, rng: &mut impl Rng) -> Bytes {
+        let ([columns, rows], mut fits, mut top) = (fit.part(), [fit], 0);
+        for (column, row, pixel) in photo.enumerate_pixels_mut() {
+            if !(columns.contains(&(column as usize)) && rows.contains(&(row as usize))) {
+                pixel.0 = rng.random();
+            }
+        }
+        let photo = DynamicImage::from(photo);
+        while top < photo.height() {
+            let strip = photo.crop_imm(0, top, photo.width(), rng.random_range(1..40));
+            let next = top + strip.height();
+            Fit::take_image(&mut fits, top as usize, strip);
+            top = next;
+        }
+        let [fit] = fits;
+        fit.row()
+    }
+
+    #[test]
+    fn strips_of_a_turned_photo_give_the_pixels_and_margins_of_the_whole_upright_one() {
+        let (mut rng, mut padded) = (rand_pcg::Pcg32::seed_from_u64(0), 0);
+        for exif in (1..=8).cycle().take(480) {
+            let (spec, orientation) =
+                (random_spec(&mut rng), Orientation::from_exif(exif).unwrap());
+            let size = [(); 2].map(|()| rng.random_range(20..200));
+            // No pixel has the margins' red, even where a filter overshoots.
+            let photo = RgbImage::from_fn(size[0], size[1], |_, _| {
+                [(); 3].map(|()| rng.random_range(70..186)).into()
+            });
+            let fit = || Fit::new(size, 1, orientation, &spec);
+            let row = in_strips(photo.clone(), fit(), &mut rng);
+            assert!(
+                [row.clone()] == *Fit::apply_all(vec![fit()], photo.clone().into()),
+                "{spec:?}"
+            );
+
+            let mut upright = DynamicImage::from(photo);
+            upright.apply_orientation(orientation);
+            let sides = [upright.width(), upright.height()];
+            let plain = Fit::new(sides, 1, Orientation::NoTransforms, &spec);
+            let expected = Fit::apply_all(vec![plain], upright).remove(0);
+            // A weight may round the other way when its axis runs backwards.
+            let most = row.iter().zip(&expected).map(|(a, &b)| a.abs_diff(b)).max();
+            assert!(most <= Some(1), "{most:?} for {orientation:?} and {spec:?}");
+
+            let (width, plane) = (spec.size().width, spec.size().plane());
+            let inside = Vec::from_iter((0..plane).filter(|&at| row[at] != MARGIN[0]));
+            for at in (0..plane).filter(|it| inside.binary_search(it).is_err()) {
+                assert_eq!([0, 1, 2].map(|channel| row[channel * plane + at]), MARGIN);
+            }
+            // An odd pixel of margin goes right or below.
+            let (before, after) = (inside[0], plane - 1 - inside[inside.len() - 1]);
+            assert!(after % width - before % width <= 1 && after / width - before / width <= 1);
+            assert!(inside.len() == plane || spec.resize == Resize::Pad);
+            padded += usize::from(inside.len() < plane);
+        }
+        assert!(padded > 100);
     }
 }

@@ -2,19 +2,26 @@
 //!
 //! Here a line holds its channels one after another, each padded to whole vectors.
 
+use bytemuck::{Pod, Zeroable, cast_slice, cast_slice_mut};
 use fearless_simd::prelude::*;
 use fearless_simd::{Level, Simd, dispatch, i16x32, i32x16, u8x64, u16x32, u32x16};
 
 use super::Line;
 use super::taps::Taps;
+use crate::packing::packed;
 
 const VECTOR: usize = 64;
 /// A pass across takes so many lines at once, each in one lane of a vector.
 const LANES: usize = 16;
 
-type Vector = [u8; VECTOR];
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C, align(64))]
+struct Vector([u8; VECTOR]);
+
 /// In each lane, two pixels that one instruction multiplies by a pair of weights and adds.
-type Pairs = [i16; 2 * LANES];
+#[derive(Clone, Copy)]
+#[repr(align(64))]
+struct Pairs([i16; 2 * LANES]);
 
 pub struct Resizer {
     /// The first column and row that are read.
@@ -50,14 +57,14 @@ impl Resizer {
         }
         let slots = first.next_line().chunks_exact_mut(width[0].div_ceil(VECTOR));
         for (slot, plane) in slots.zip(line.planes) {
-            slot.as_flattened_mut()[..width[0]]
+            cast_slice_mut(slot)[..width[0]]
                 .copy_from_slice(&plane[*left - line.left..][..width[0]]);
         }
         first.advance(|line| {
             second.next_line().copy_from_slice(line);
             second.advance(|line| {
                 for (plane, own) in planes.iter_mut().zip(line.chunks(width[1].div_ceil(VECTOR))) {
-                    plane.extend_from_slice(&own.as_flattened()[..width[1]]);
+                    plane.extend_from_slice(&cast_slice(own)[..width[1]]);
                 }
             });
         });
@@ -87,37 +94,39 @@ enum Way {
     Down(Taps, usize),
 }
 
-/// Pixels are weighed in fours that begin at a multiple of four, since a lane holds that many.
+/// Pixels are weighed in pairs that begin at an even column.
 struct Across {
     places: u32,
-    /// For each pixel of the result, its first four. Each reads `fours` of them.
-    firsts: Vec<usize>,
-    fours: usize,
-    /// For each four that is read, the weights of its even pixels and of its odd ones.
-    weights: Vec<[[i16; 2]; 2]>,
-    /// The same halves of each four in one channel, with a lane for each line.
-    columns: Vec<[Pairs; 2]>,
+    /// For each four pixels of the result, the first pair of each. All read so many `pairs`.
+    firsts: Vec<[usize; 4]>,
+    pairs: usize,
+    /// For the same four, and each pair that they read.
+    weights: Vec<[[i16; 2]; 4]>,
+    /// The pairs in one channel, with a lane for each line.
+    columns: Vec<Pairs>,
 }
 
 impl Pass {
     fn new(way: Way, [lines, length]: [usize; 2], height: usize, result: usize) -> Self {
-        let (lines, result) = (vec![[0; VECTOR]; lines * length], vec![[0; VECTOR]; result]);
+        let (lines, result) =
+            (vec![Vector::zeroed(); lines * length], vec![Vector::zeroed(); result]);
         Self { lines, length, taken: 0, height, result, way, level: Level::new() }
     }
 
     fn across(taps: Taps, channels: usize, height: usize) -> Self {
-        let fours = taps.all().map(|(it, _)| it.end.div_ceil(4) - it.start / 4).fold(1, usize::max);
+        let pairs = taps.all().map(|(it, _)| it.end.div_ceil(2) - it.start / 2).fold(1, usize::max);
         let count = taps.count().next_multiple_of(4);
-        let (mut firsts, mut weights) = (vec![0; count], vec![[[0; 2]; 2]; count * fours]);
+        let (mut firsts, mut weights) =
+            (vec![[0; 4]; count / 4], vec![[[0; 2]; 4]; count / 4 * pairs]);
         for (pixel, (sources, own)) in taps.all().enumerate() {
-            firsts[pixel] = sources.start / 4;
-            for (at, &weight) in (sources.start % 4..).zip(own) {
-                weights[pixel * fours + at / 4][at % 2][at / 2 % 2] = weight;
+            firsts[pixel / 4][pixel % 4] = sources.start / 2;
+            for (at, &weight) in (sources.start % 2..).zip(own) {
+                weights[pixel / 4 * pairs + at / 2][pixel % 4][at % 2] = weight;
             }
         }
         let length = taps.read.len().div_ceil(VECTOR);
-        let columns = vec![[[0; 2 * LANES]; 2]; length * LANES + fours];
-        let way = Way::Across(Across { places: taps.places, firsts, fours, weights, columns });
+        let columns = vec![Pairs([0; _]); length * VECTOR / 2 + pairs];
+        let way = Way::Across(Across { places: taps.places, firsts, pairs, weights, columns });
         Self::new(
             way,
             [LANES, channels * length],
@@ -155,14 +164,8 @@ impl Pass {
             Way::Down(taps, given) => {
                 while let Some((sources, weights)) = taps.of(*given).filter(|it| it.0.end <= taken)
                 {
-                    let line = |at: usize| &lines[at * length % lines.len()..][..length];
-                    // An odd line is paired with itself, at no weight.
-                    let pairs = sources.step_by(2).zip(weights.chunks(2)).map(|(at, weights)| {
-                        let next = weights.get(1).copied().unwrap_or(0);
-                        ([line(at), line(at + weights.len() - 1)], [weights[0], next])
-                    });
-                    let (pairs, places) = (Vec::from_iter(pairs), taps.places);
-                    dispatch!(level, simd => add_lines(simd, &pairs, places, result));
+                    let (first, places) = (sources.start * length % lines.len(), taps.places);
+                    dispatch!(level, simd => add_lines(simd, lines, first, weights, places, result));
                     give(result);
                     *given += 1;
                 }
@@ -175,65 +178,114 @@ impl Across {
     #[inline(always)]
     fn apply<S: Simd>(&mut self, simd: S, lines: &[Vector], result: &mut [Vector]) {
         let (from, to) = (lines.len() / LANES, result.len() / LANES);
-        let channels = to / self.firsts.len().div_ceil(VECTOR);
+        let channels = to / self.firsts.len().div_ceil(LANES);
+        let in_pairs = u8x64::from_fn(simd, |at| (at / 4 % 4 * 4 + [0, 2, 1, 3][at % 4]) as u8);
         let mut words = [u32x16::splat(simd, 0); LANES];
         for channel in 0..channels {
-            let blocks = self.columns.as_chunks_mut::<LANES>().0;
+            let blocks = self.columns.as_chunks_mut::<2>().0.as_chunks_mut::<LANES>().0;
             for (block, columns) in blocks[..from / channels].iter_mut().enumerate() {
                 let at = channel * from / channels + block;
                 for lane in 0..LANES {
-                    words[lane] = u8x64::from_slice(simd, &lines[lane * from + at]).bitcast();
+                    let line = u8x64::from_slice(simd, &lines[lane * from + at].0);
+                    words[lane] = line.swizzle_dyn_within_blocks(in_pairs).bitcast();
                 }
-                for (column, four) in columns.iter_mut().zip(transposed(words)) {
-                    let [even, odd] = halves(four);
-                    *column = [even.into(), odd.into()];
+                for (column, &four) in columns.iter_mut().zip(&transposed(words)) {
+                    let [left, right] = halves(four);
+                    *column = [Pairs(left.into()), Pairs(right.into())];
                 }
             }
-            let mut weights = self.weights.chunks_exact(self.fours);
-            for (block, firsts) in self.firsts.chunks(VECTOR).enumerate() {
-                for (word, firsts) in words.iter_mut().zip(firsts.as_chunks::<4>().0) {
-                    let mut sums = [i32x16::splat(simd, 1 << (self.places - 1)); 4];
-                    let columns = firsts.map(|first| &self.columns[first..][..self.fours]);
-                    let weights = [(); 4].map(|()| weights.next().expect("each pixel has its own"));
-                    for four in 0..self.fours {
-                        for pixel in 0..4 {
-                            let ([even, odd], [a, b]) =
-                                (&columns[pixel][four], weights[pixel][four]);
-                            sums[pixel] += weighed(i16x32::from_slice(simd, even), a)
-                                + weighed(i16x32::from_slice(simd, odd), b);
-                        }
-                    }
-                    *word = packed(sums, self.places);
+            let weights = self.weights.chunks(LANES * self.pairs);
+            for (block, (firsts, weights)) in self.firsts.chunks(LANES).zip(weights).enumerate() {
+                // Loops of a known length leave no counting or checking between the products.
+                match self.pairs {
+                    2 => self.weigh(2, firsts, weights, &mut words),
+                    3 => self.weigh(3, firsts, weights, &mut words),
+                    pairs => self.weigh(pairs, firsts, weights, &mut words),
                 }
-                let at = channel * to / channels + block;
-                for (lane, line) in transposed(words).into_iter().enumerate() {
-                    result[lane * to + at] = line.to_bytes().into();
+                let (at, lines) = (channel * to / channels + block, transposed(words));
+                for lane in 0..LANES {
+                    lines[lane].to_bytes().store_slice(&mut result[lane * to + at].0);
                 }
             }
         }
     }
+
+    #[inline(always)]
+    fn weigh<S: Simd>(
+        &self,
+        pairs: usize,
+        firsts: &[[usize; 4]],
+        weights: &[[[i16; 2]; 4]],
+        words: &mut [u32x16<S>; LANES],
+    ) {
+        let (simd, all) = (words[0].simd, &self.columns[..]);
+        for ((word, firsts), weights) in
+            words.iter_mut().zip(firsts).zip(weights.chunks_exact(pairs))
+        {
+            let mut sums = Sums::new(simd, self.places);
+            let columns = firsts.map(|first| &all[first..first + pairs]);
+            for pair in 0..pairs {
+                for pixel in 0..4 {
+                    let pixels = i16x32::from_slice(simd, &columns[pixel][pair].0);
+                    sums.add(pixel, pixels, weights[pair][pixel]);
+                }
+            }
+            *word = sums.pixels();
+        }
+    }
 }
 
-/// Each pair is of two lines and their weights.
+/// The `weights` are for the lines of a `ring` from the vector `first` on.
 #[inline(always)]
 fn add_lines<S: Simd>(
     simd: S,
-    pairs: &[([&[Vector]; 2], [i16; 2])],
+    ring: &[Vector],
+    first: usize,
+    weights: &[i16],
     places: u32,
     to: &mut [Vector],
 ) {
-    for (at, to) in to.iter_mut().enumerate() {
-        let mut sums = [i32x16::splat(simd, 1 << (places - 1)); 4];
-        for &([upper, lower], weights) in pairs {
-            let upper: u32x16<S> = u8x64::from_slice(simd, &upper[at]).bitcast();
-            let lower: u32x16<S> = u8x64::from_slice(simd, &lower[at]).bitcast();
+    let length = to.len();
+    let next =
+        |at: usize| if at + length < ring.len() { at + length } else { at + length - ring.len() };
+    for (column, to) in to.iter_mut().enumerate() {
+        let (mut sums, mut at) = (Sums::new(simd, places), first + column);
+        for weights in weights.chunks(2) {
+            let upper: u32x16<S> = u8x64::from_slice(simd, &ring[at].0).bitcast();
+            let lower: u32x16<S> = u8x64::from_slice(simd, &ring[next(at)].0).bitcast();
             let [first, second] = halves(upper & 0xFFFF | lower << 16);
             let [third, fourth] = halves(upper >> 16 | lower & 0xFFFF_0000);
-            for (sum, pixels) in sums.iter_mut().zip([first, second, third, fourth]) {
-                *sum += weighed(pixels, weights);
+            // The line after an odd one has no weight.
+            let weights = [weights[0], weights.get(1).copied().unwrap_or(0)];
+            for (pixel, &pixels) in [first, second, third, fourth].iter().enumerate() {
+                sums.add(pixel, pixels, weights);
             }
+            at = next(next(at));
         }
-        *to = packed(sums, places).to_bytes().into();
+        sums.pixels().to_bytes().store_slice(&mut to.0);
+    }
+}
+
+/// For four pixels in each lane, with so many binary places.
+struct Sums<S: Simd>([i32x16<S>; 4], i32x16<S>);
+
+impl<S: Simd> Sums<S> {
+    /// They start at a half, less what packing adds.
+    #[inline(always)]
+    fn new(simd: S, places: u32) -> Self {
+        Self([i32x16::splat(simd, -255 << (places - 1)); 4], i32x16::splat(simd, places as i32))
+    }
+
+    #[inline(always)]
+    fn add(&mut self, pixel: usize, pairs: i16x32<S>, weights: [i16; 2]) {
+        let both: i16x32<S> = u32x16::splat(pairs.simd, bytemuck::cast(weights)).bitcast();
+        self.0[pixel] += pairs.pairwise_dot_product(both);
+    }
+
+    #[inline(always)]
+    fn pixels(self) -> u32x16<S> {
+        let Self([a, b, c, d], places) = self;
+        packed([a >> places, b >> places, c >> places, d >> places])
     }
 }
 
@@ -242,21 +294,6 @@ fn add_lines<S: Simd>(
 fn halves<S: Simd>(words: u32x16<S>) -> [i16x32<S>; 2] {
     let pairs: u16x32<S> = words.bitcast();
     [(pairs & 0xFF).bitcast(), (pairs >> 8).bitcast()]
-}
-
-#[inline(always)]
-fn weighed<S: Simd>(pairs: i16x32<S>, weights: [i16; 2]) -> i32x16<S> {
-    let both: i16x32<S> = u32x16::splat(pairs.simd, bytemuck::cast(weights)).bitcast();
-    pairs.pairwise_dot_product(both)
-}
-
-/// Four pixels in each lane, from their sums.
-#[inline(always)]
-fn packed<S: Simd>(mut sums: [i32x16<S>; 4], places: u32) -> u32x16<S> {
-    for sum in &mut sums {
-        *sum = (*sum >> places).max(0).min(255);
-    }
-    (sums[0] | sums[1] << 8 | sums[2] << 16 | sums[3] << 24).bitcast()
 }
 
 #[inline(always)]

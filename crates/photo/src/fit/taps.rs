@@ -24,6 +24,7 @@ pub struct Taps {
 impl Taps {
     /// For a `span` that lies in these `pixels`, and counts from their start. Only the `kept` part of
     /// the result is made.
+    #[inline(always)]
     pub(super) fn new(
         span: Span,
         pixels: Range<u32>,
@@ -34,13 +35,16 @@ impl Taps {
         // From the span's two ends, which were all that the library was told.
         let step = (start + length - start) / f64::from(count);
         let (reach, narrowing) = (reach(interpolation) * step.max(1.0), step.max(1.0).recip());
-        let (mut shares, mut windows) = (Vec::new(), Vec::with_capacity(count as usize));
+        let mut shares = Vec::with_capacity(count as usize * (2.0 * reach + 2.0) as usize);
+        let mut windows = Vec::with_capacity(count as usize);
         for pixel in 0..count {
             let (middle, at) = (start + (f64::from(pixel) + 0.5) * step, shares.len());
             let sources =
                 (middle - reach) as u32..(pixels.len() as u32).min((middle + reach).ceil() as u32);
-            let distances = sources.clone().map(|it| (f64::from(it) - (middle - 0.5)) * narrowing);
-            shares.extend(distances.map(|it| weight(interpolation, it.abs())));
+            for source in sources.clone() {
+                let distance = (f64::from(source) - (middle - 0.5)) * narrowing;
+                shares.push(weight(interpolation, distance.abs()));
+            }
             let total: f64 = shares[at..].iter().sum();
             shares[at..].iter_mut().for_each(|it| *it /= total);
             windows.push(((pixels.start + sources.start) as usize, at..shares.len()));
@@ -48,7 +52,10 @@ impl Taps {
         let fixed = |share: f64, places: u32| (share * f64::from(1 << places)).round();
         let most = shares.iter().copied().fold(0.0, f64::max);
         let places = (1..=MOST_PLACES).rfind(|&it| fixed(most, it) <= i16::MAX.into()).unwrap_or(1);
-        let weights = Vec::from_iter(shares.into_iter().map(|it| fixed(it, places) as i16));
+        let mut weights = vec![0; shares.len()];
+        for (weight, share) in weights.iter_mut().zip(shares) {
+            *weight = fixed(share, places) as i16;
+        }
         let mut windows = windows[kept].to_vec();
         for (first, own) in &mut windows {
             while own.len() > 1 && weights[own.start] == 0 {
@@ -80,6 +87,7 @@ impl Taps {
     }
 }
 
+#[inline(always)]
 fn weight(interpolation: Interpolation, distance: f64) -> f64 {
     let sinc = |x: f64| if x == 0.0 { 1.0 } else { (x * PI).sin() / (x * PI) };
     match (interpolation, distance) {

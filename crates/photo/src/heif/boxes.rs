@@ -32,7 +32,7 @@ fn meta(file: &[u8]) -> Option<&[u8]> {
     content_of(file, b"meta")?.get(4..)
 }
 
-/// That of its largest image. The others are tiles, thumbnails and maps of depth or gain.
+/// The header of the file's largest image. The others are tiles, thumbnails and maps of depth or gain.
 pub fn header(file: &[u8]) -> Result<Header, PhotoError> {
     let brands = content_of(file, b"ftyp").unwrap_or_default().as_chunks::<4>().0;
     if !brands.iter().any(|brand| matches!(brand, b"mif1" | b"heic" | b"heix" | b"avif")) {

@@ -6,9 +6,11 @@
 #![expect(unsafe_code, reason = "it calls a C library")]
 
 use std::ffi::{c_int, c_void};
+use std::ops::RangeInclusive;
 use std::ptr::null_mut;
 
-use super::lengthening::{lengthened, with_named_lists};
+use super::full_colour::{is_misread, with_named_lists};
+use super::lengthening::lengthened;
 use super::planes::{Colours, Plane, Planes, Sampling};
 use crate::{PhotoError, damaged};
 
@@ -18,12 +20,15 @@ const EOSS_BIT_NOT_SET: c_int = 1017;
 const UNFILTERED: &[c_int] = &[7, 8];
 /// More bytes than an encoder writes to close a stream.
 const END_BYTES: usize = 32;
+/// Releases 1.0.17 to 1.1.2 get colours wrong if they are predicted from luma.
+const MISPREDICTING: RangeInclusive<u32> = 0x0100_1700..=0x0101_0200;
 pub const UNSPECIFIED: u16 = 2;
 
 type Context = *mut c_void;
 type Picture = *const c_void;
 
 pub struct Decoder {
+    version: u32,
     new: unsafe extern "C" fn() -> Context,
     set: unsafe extern "C" fn(Context, c_int, c_int),
     push: unsafe extern "C" fn(Context, *const u8, c_int, i64, *mut c_void) -> c_int,
@@ -48,7 +53,10 @@ impl Decoder {
             let library = Box::leak(Box::new(libloading::Library::new("libde265.so.0")?));
             // Or the last decoder to be freed would take its tables with it.
             library.get::<unsafe extern "C" fn() -> c_int>("de265_init")?();
+            let version =
+                library.get::<unsafe extern "C" fn() -> u32>("de265_get_version_number")?();
             Ok(Self {
+                version,
                 new: *library.get("de265_new_decoder")?,
                 set: *library.get("de265_set_parameter_bool")?,
                 push: *library.get("de265_push_NAL")?,
@@ -73,10 +81,16 @@ impl Decoder {
 
     /// Its picture, unless it is damaged. Call this only within [`with_filled_memory`].
     pub fn planes(&self, units: &[&[u8]]) -> Result<Planes, PhotoError> {
-        let named = Vec::from_iter(units.iter().map(|unit| with_named_lists(unit)));
-        let units = named.iter().zip(units).map(|(named, &unit)| named.as_deref().unwrap_or(unit));
-        self.checked(&Vec::from_iter(units), &[])?
-            .ok_or_else(|| damaged("its data does not make a picture"))
+        let named = named(units);
+        let units = named.as_ref().map_or_else(|| units.to_vec(), |it| slices(it));
+        self.checked(&units, &[])?.ok_or_else(|| damaged("its data does not make a picture"))
+    }
+
+    /// Whether the stream as it stands, which is how libheif passes it on, gets wrong colours. Call this
+    /// only within [`with_filled_memory`].
+    pub fn needs_named_lists(&self, units: &[&[u8]]) -> bool {
+        named(units)
+            .is_some_and(|it| self.run(&slices(&it), UNFILTERED) != self.run(units, UNFILTERED))
     }
 
     /// Fails as [`Self::planes`] does for damage, with less work. It gives the colours that it describes.
@@ -85,10 +99,12 @@ impl Decoder {
     }
 
     fn checked(&self, units: &[&[u8]], switches: &[c_int]) -> Result<Option<Planes>, PhotoError> {
+        if is_misread(units, MISPREDICTING.contains(&self.version)) {
+            return Err(PhotoError::Misread);
+        }
         // Only the added tile may run past the picture, and any other warning is a doubt.
         if let Some(longer) = lengthened(units)
-            && let (warnings, planes @ Some(_)) =
-                self.run(&Vec::from_iter(longer.iter().map(Vec::as_slice)), switches)
+            && let (warnings, planes @ Some(_)) = self.run(&slices(&longer), switches)
             && warnings == [CTB_OUTSIDE_IMAGE_AREA]
         {
             return Ok(planes);
@@ -173,6 +189,16 @@ impl Decoder {
             }
         }
     }
+}
+
+/// `None` if no unit needs its scaling lists named.
+fn named(units: &[&[u8]]) -> Option<Vec<Vec<u8>>> {
+    let own = |unit: &&[u8]| with_named_lists(unit).unwrap_or_else(|| unit.to_vec());
+    units.iter().any(|it| with_named_lists(it).is_some()).then(|| units.iter().map(own).collect())
+}
+
+fn slices(units: &[Vec<u8>]) -> Vec<&[u8]> {
+    units.iter().map(Vec::as_slice).collect()
 }
 
 fn is_damage(warnings: &[c_int]) -> bool {

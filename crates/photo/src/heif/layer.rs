@@ -15,8 +15,30 @@ pub struct Tile<'a> {
     pub data: boxes::Pieces<'a>,
 }
 
+impl<'a> Tile<'a> {
+    /// Every coded image of a file, whatever it is for.
+    pub fn all(file: &'a [u8]) -> Vec<Self> {
+        let (Some(items), Some(ids)) = (Items::of(file), boxes::coded_images(file)) else {
+            return Vec::new();
+        };
+        ids.into_keys()
+            .filter_map(|id| Self::of(&items, id, &boxes::properties_of(file, id)?))
+            .collect()
+    }
+
+    fn of(items: &Items<'a>, id: u64, properties: &[boxes::Property<'a>]) -> Option<Self> {
+        let name = match items.kind(id)? {
+            b"av01" => b"av1C",
+            b"hvc1" => b"hvcC",
+            _ => return None,
+        };
+        let configuration = *properties.iter().find(|it| it.0 == name)?;
+        Some(Self { configuration, data: items.data(id)? })
+    }
+}
+
 pub struct Layer<'a> {
-    tiles: Vec<Tile<'a>>,
+    pub tiles: Vec<Tile<'a>>,
     /// Its columns, and its width and height.
     grid: Option<(usize, [usize; 2])>,
 }
@@ -26,17 +48,9 @@ impl<'a> Layer<'a> {
     pub fn of(file: &'a [u8], id: u64) -> Option<Self> {
         let (items, own) = (Items::of(file)?, boxes::properties_of(file, id)?);
         let tile = |id| {
-            let name = match items.kind(id)? {
-                b"av01" => b"av1C",
-                b"hvc1" => b"hvcC",
-                _ => return None,
-            };
             let properties = boxes::properties_of(file, id)?;
             let mut steps = properties.iter().filter(|it| boxes::is_transformation(it));
-            let configuration = *properties.iter().find(|it| it.0 == name)?;
-            steps
-                .all(|it| own.contains(it))
-                .then_some(Tile { configuration, data: items.data(id)? })
+            Tile::of(&items, id, &properties).filter(|_| steps.all(|it| own.contains(it)))
         };
         if items.kind(id)? != b"grid" {
             return Some(Self { tiles: vec![tile(id)?], grid: None });

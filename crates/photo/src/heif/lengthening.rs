@@ -2,10 +2,9 @@
 //!
 //! libde265 compares its place in a stream with a stated one only where an HEVC tile begins. So the
 //! picture gets a second tile below it, which is cropped away and changes no pixel (journal 3925).
-//! The fields are those of ITU-T H.265, section 7.3.
 
-const SEQUENCE: u8 = 33;
-const PICTURE: u8 = 34;
+use super::editor::{Editor, PICTURE, SEQUENCE, escaped};
+
 /// The two kinds of slice that need no other picture.
 const INSTANT: [u8; 2] = [19, 20];
 const INTRA: u32 = 2;
@@ -25,22 +24,6 @@ pub fn lengthened(units: &[&[u8]]) -> Option<Vec<Vec<u8>>> {
     let mut all = Vec::from_iter(units.iter().map(|unit| unit.to_vec()));
     places.into_iter().zip(edited).for_each(|(at, unit)| all[at] = unit);
     Some(all)
-}
-
-/// For a sequence in 4:4:4 that implies the default scaling lists, one that names them. Otherwise libde265
-/// never sets those for its largest blocks of colour, and uses what its memory held (journal 3960).
-pub fn with_named_lists(unit: &[u8]) -> Option<Vec<u8>> {
-    let mut unit = (unit.first()? >> 1 == SEQUENCE).then(|| Editor::new(unit))?;
-    (unit.keep_colour_format()? == 3).then_some(())?;
-    unit.keep_numbers(2)?;
-    let is_cropped = unit.keep(1)?;
-    unit.keep_numbers(4 * is_cropped)?;
-    unit.keep_block_sizes()?;
-    (unit.keep(1)? == 1 && unit.take(1)? == 0).then_some(())?;
-    unit.put(1, 1);
-    // Each of the twenty is a copy of the default.
-    (0..20).for_each(|_| unit.put(0b01, 2));
-    unit.finish()
 }
 
 struct Sequence {
@@ -170,129 +153,4 @@ fn slice(unit: &mut Editor, sequence: &Sequence, picture: &Picture) -> Option<Ve
     }
     unit.put(1, 1);
     Some([unit.output(), data, vec![0, 0, 3, 0, 0, 3]].concat())
-}
-
-/// Reads a unit's fields, and writes those that are kept or put in their place.
-struct Editor {
-    /// Without escapes, and without zeros at the end.
-    bytes: Vec<u8>,
-    at: usize,
-    written: Vec<bool>,
-}
-
-impl Editor {
-    fn new(unit: &[u8]) -> Self {
-        let (mut bytes, mut from) = (Vec::with_capacity(unit.len()), 0);
-        for at in memchr::memmem::find_iter(unit, &[0, 0, 3]) {
-            bytes.extend_from_slice(&unit[from..at + 2]);
-            from = at + 3;
-        }
-        bytes.extend_from_slice(&unit[from..]);
-        bytes.truncate(bytes.iter().rposition(|&it| it != 0).map_or(0, |at| at + 1));
-        Self { bytes, at: 0, written: Vec::new() }
-    }
-
-    /// The last 32 of so many bits.
-    fn take(&mut self, bits: usize) -> Option<u32> {
-        self.at += bits;
-        (self.at - bits..self.at).try_fold(0, |all, at| {
-            Some(all << 1 | u32::from(self.bytes.get(at / 8)? >> (7 - at % 8) & 1))
-        })
-    }
-
-    fn put(&mut self, value: u32, bits: u32) {
-        self.written.extend((0..bits).rev().map(|at| value >> at & 1 == 1));
-    }
-
-    fn keep(&mut self, bits: usize) -> Option<u32> {
-        (0..bits).try_fold(0, |all, _| {
-            let bit = self.take(1)?;
-            self.put(bit, 1);
-            Some(all << 1 | bit)
-        })
-    }
-
-    /// One in the Exp-Golomb code.
-    fn number(&mut self) -> Option<u32> {
-        let zeros = (0..24).find(|_| self.take(1) != Some(0))?;
-        Some((1 << zeros) + self.take(zeros)? - 1)
-    }
-
-    fn put_number(&mut self, number: u32) {
-        self.put(0, (number + 1).ilog2());
-        self.put(number + 1, (number + 1).ilog2() + 1);
-    }
-
-    fn keep_number(&mut self) -> Option<u32> {
-        self.number().inspect(|&it| self.put_number(it))
-    }
-
-    fn keep_numbers(&mut self, count: u32) -> Option<()> {
-        (0..count).try_for_each(|_| self.keep_number().map(drop))
-    }
-
-    /// A sequence's fields before its size.
-    fn keep_colour_format(&mut self) -> Option<u32> {
-        // After the unit's type come its number of layers, which must be one, and its profile.
-        (self.keep(16 + 8)? & 0b1110 == 0).then_some(())?;
-        self.keep(96)?;
-        let (_id, colours) = (self.keep_number()?, self.keep_number()?);
-        (colours < 3 || self.keep(1)? == 0).then_some(colours)
-    }
-
-    /// A sequence's fields between its crop and its scaling lists. Gives its smallest and largest block.
-    fn keep_block_sizes(&mut self) -> Option<(u32, u32)> {
-        self.keep_numbers(3)?;
-        self.keep(1)?;
-        self.keep_numbers(3)?;
-        let smallest = 8_u32.checked_shl(self.keep_number()?).filter(|it| (8..=64).contains(it))?;
-        let largest =
-            smallest.checked_shl(self.keep_number()?).filter(|it| (16..=64).contains(it))?;
-        self.keep_numbers(4).map(|()| (smallest, largest))
-    }
-
-    /// Gives whether it is on.
-    fn keep_deblocking(&mut self) -> Option<bool> {
-        let is_on = self.keep(1)? == 0;
-        self.keep_numbers(2 * u32::from(is_on)).map(|()| is_on)
-    }
-
-    /// With the flag that says whether there are any.
-    fn keep_scaling_lists(&mut self) -> Option<()> {
-        let sizes =
-            if self.keep(1)? == 1 { &[(6, 16), (6, 64), (6, 65), (2, 65)][..] } else { &[] };
-        for &(lists, numbers) in sizes {
-            for _ in 0..lists {
-                let is_listed = self.keep(1)? == 1;
-                self.keep_numbers(if is_listed { numbers } else { 1 })?;
-            }
-        }
-        Some(())
-    }
-
-    /// The unit with the rest of its fields.
-    fn finish(mut self) -> Option<Vec<u8>> {
-        let end = 8 * self.bytes.len() - self.bytes.last()?.trailing_zeros() as usize;
-        self.keep(end.checked_sub(self.at)?)?;
-        Some(self.output())
-    }
-
-    fn output(&self) -> Vec<u8> {
-        let byte = |bits: &[bool]| {
-            bits.iter().zip((0..8).rev()).map(|(&bit, at)| u8::from(bit) << at).sum()
-        };
-        escaped(&Vec::from_iter(self.written.chunks(8).map(byte)))
-    }
-}
-
-/// With a three between two zeros and any small byte after them.
-fn escaped(bytes: &[u8]) -> Vec<u8> {
-    let mut all = Vec::with_capacity(bytes.len() + 16);
-    for &byte in bytes {
-        if byte <= 3 && all.ends_with(&[0, 0]) {
-            all.push(3);
-        }
-        all.push(byte);
-    }
-    all
 }

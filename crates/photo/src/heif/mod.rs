@@ -6,6 +6,8 @@
 mod av1;
 mod boxes;
 mod dav1d;
+mod editor;
+mod full_colour;
 mod hevc;
 mod layer;
 mod lengthening;
@@ -53,7 +55,7 @@ impl<'a> Decoder<'a> {
         let needs_planes = colours == HeifColours::Planes;
         let missing = |error: libloading::Error| PhotoError::NeedsLibheif(error.to_string());
         let (library, hevc_images) = (Library::load().map_err(missing)?, boxes::hevc_images(file));
-        let needs_hevc = !hevc_images.is_empty() || needs_planes && !is_avif;
+        let needs_hevc = !hevc_images.is_empty() || !is_avif;
         let hevc = needs_hevc.then(hevc::Decoder::load).transpose().map_err(missing)?;
         let av1 = (needs_planes && is_avif).then(av1::Decoder::load);
         let av1 = av1.transpose().map_err(missing)?;
@@ -68,9 +70,25 @@ impl<'a> Decoder<'a> {
             return Err(damaged("zeros stand in for a part of it"));
         }
         match &self.layers() {
-            Some((colour, alpha)) => self.convert(colour, alpha.as_ref(), specs),
-            None => self.ask_libheif(specs),
+            Some((colour, alpha))
+                if self.colours == HeifColours::Planes || self.libheif_misreads(&colour.tiles) =>
+            {
+                self.convert(colour, alpha.as_ref(), specs)
+            }
+            None if self.libheif_misreads(&Tile::all(self.file)) => Err(PhotoError::Misread),
+            _ => self.ask_libheif(specs),
         }
+    }
+
+    /// A stored bundle keeps libheif's pixels, but not those that come of a fault in its codec.
+    fn libheif_misreads(&self, tiles: &[Tile]) -> bool {
+        let Some(hevc) = &self.hevc else { return false };
+        let is_misread = |Tile { configuration: (name, settings), data }: &Tile| {
+            let data = data.concat();
+            let units = boxes::units(settings, &data).filter(|_| name == b"hvcC");
+            units.is_some_and(|it| hevc.needs_named_lists(&it))
+        };
+        hevc::with_filled_memory(|| tiles.iter().any(is_misread))
     }
 
     /// `stream` is what the main image's own says, if that is HEVC.
@@ -89,9 +107,9 @@ impl<'a> Decoder<'a> {
         }
     }
 
-    /// The photo's colours, and any alpha that they were multiplied by, if we are to convert them.
+    /// The photo's colours, and any alpha that they were multiplied by, unless its layout is rare.
     fn layers(&self) -> Option<(Layer<'a>, Option<Layer<'a>>)> {
-        let Self { file, ref main, colours: HeifColours::Planes, .. } = *self else { return None };
+        let Self { file, ref main, .. } = *self;
         match main.alpha(file).filter(|_| main.is_premultiplied) {
             Some(alpha) => Some((Layer::of(file, main.id)?, Some(Layer::of(file, alpha)?))),
             None => Some((Layer::of(file, main.id)?, None)),

@@ -216,7 +216,7 @@ struct Enlarging {
     /// Along a halved axis, a sample lies midway between its two pixels, so each of those takes a
     /// quarter from the sample on its other side.
     interpolates: bool,
-    /// That column, if it is not interpolated across.
+    /// The last column, if it is not interpolated across.
     repeats_last_column: Option<usize>,
     /// How many of a sample's are used.
     bits: u32,
@@ -298,7 +298,7 @@ impl Conversion {
 pub const ODD_COLOURS: &str = "programs disagree on this photo's colours, which are neither plain \
                                YCbCr nor RGB in the full range; save it again with the usual settings";
 
-/// Those of red and of blue. Matrix 12 follows from the primaries. A matrix that is unspecified or has
+/// The shares of red and of blue. Matrix 12 follows from the primaries. A matrix that is unspecified or has
 /// no meaning yet is BT.601's, as in libavif and libheif.
 fn shares_in_luma(Colours { primaries, matrix, .. }: Colours) -> Option<[f64; 2]> {
     Some(match (matrix, primaries) {

@@ -105,6 +105,7 @@ fn check_zeros(scan: &Scan, data: &[u8]) -> Result<(), &'static str> {
     let can_be_flat = scan.blocks.iter().all(|[_, ac]| ends_block(ac));
     let is_hole = !can_be_flat
         && scan.band.len() >= FEWEST_COEFFICIENTS
+        && data.as_chunks::<16>().0.contains(&[0; 16])
         && memchr::memmem::find(data, if scan.refines() { AS_BITS } else { AS_CODES }).is_some();
     if is_hole { Err("zeros stand in for a part of it") } else { Ok(()) }
 }

@@ -3,6 +3,8 @@
 
 use std::ops::{Range, RangeInclusive};
 
+use fearless_simd::{Level, dispatch};
+
 use super::usual_tables::USUAL_TABLES;
 use crate::file::{ARITHMETIC_FRAME, END_OF_IMAGE, START_OF_SCAN, bytes_at, jpeg_segments};
 use crate::jpeg_frame::density;
@@ -84,10 +86,18 @@ pub fn find(file: &[u8]) -> Option<Vec<Scan<'_>>> {
 }
 
 /// The first marker from a place in the file on, and where it starts.
-pub fn next_marker(file: &[u8], from: usize) -> Option<(usize, u8)> {
-    memchr::memchr_iter(0xFF, file.get(from..)?)
-        .filter_map(|offset| Some((from + offset, *file.get(from + offset + 1)?)))
-        .find(|(_, marker)| !matches!(marker, 0 | 0xFF))
+pub fn next_marker(file: &[u8], mut from: usize) -> Option<(usize, u8)> {
+    const VECTOR: usize = 64;
+
+    let is_marker = |first: u8, second: u8| (first == 0xFF) & (second != 0) & (second != 0xFF);
+    // Coded data has too many bytes of 0xFF to stop at each.
+    dispatch!(Level::new(), _ => while let Some(bytes) = file.get(from..=from + VECTOR)
+        && !(0..VECTOR).fold(false, |any, at| any | is_marker(bytes[at], bytes[at + 1]))
+    {
+        from += VECTOR;
+    });
+    let at = from + file.get(from..)?.windows(2).position(|it| is_marker(it[0], it[1]))?;
+    Some((at, file[at + 1]))
 }
 
 /// What holds for the scans that follow.

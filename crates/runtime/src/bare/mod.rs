@@ -12,7 +12,7 @@ pub mod training;
 mod triton;
 
 use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::ValueEnum;
@@ -40,9 +40,8 @@ pub struct Args {
     input: input::Flags,
     #[command(flatten)]
     outputs: outputs::Flags,
-    /// Class names: one a line, numbered or not, or as CSV, JSON or YAML [default: the model's]
-    #[arg(long, value_name = "FILE")]
-    labels: Option<PathBuf>,
+    #[command(flatten)]
+    labels: source::Labels,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -113,7 +112,7 @@ fn open_or_make(
     if let Some(file) = triton::model_file(path)? {
         return write(&file, None, args, scratch, stored);
     }
-    if let Some(source) = source::find(path)? {
+    if let Some(source) = source::find(path, &args.labels)? {
         return write(&source.file, Some(source.name), args, scratch, stored);
     }
     let Args { name, version, .. } = args;
@@ -145,6 +144,9 @@ fn write(
     out: &Path,
     stored: impl FnOnce(&Manifest) -> Result<Stored>,
 ) -> Result<(Bundle, Vec<String>)> {
+    if name.is_none() {
+        args.labels.ensure_no_prompt()?;
+    }
     let write = || {
         let (model, mut notes) =
             read_model(path, args.outputs.output.as_deref(), args.outputs.form)?;
@@ -201,15 +203,16 @@ fn describe(
         &input,
         &args.outputs,
         &config,
-        args.labels.as_deref(),
+        args.labels.file.as_deref(),
         notes,
     )?;
     if output.is_absent() {
         let why = doubt.unwrap_or_else(|| outputs::NO_SCORES.into());
-        ensure!(args.labels.is_none(), "{why}");
+        ensure!(args.labels.file.is_none(), "{why}");
         notes.push(format!("it gives no labels, since {why}"));
     } else {
-        output.labels = labels::choose(args.labels.as_deref(), &config.labels, output.classes)?;
+        output.labels =
+            labels::choose(args.labels.file.as_deref(), &config.labels, output.classes)?;
     }
     let stem = path.file_stem().unwrap_or_default().to_string_lossy();
     let (name, version) =
@@ -241,7 +244,7 @@ fn describe(
         let mut in_0_4 = in_0_5.clone();
         in_0_4.input.reduce_to = args.input.recipe.reduction_in_0_4(&manifest.input);
         let mut unnamed = in_0_5.clone();
-        if config.has_only_metadata && args.labels.is_none() {
+        if config.has_only_metadata && args.labels.file.is_none() {
             unnamed.output.labels = None;
         }
         let earlier = [

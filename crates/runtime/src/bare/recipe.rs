@@ -3,7 +3,7 @@
 use anyhow::{Result, bail, ensure};
 use tailcut_bundle::manifest::{InputSpec, Interpolation, Recipe, Resize};
 
-use super::config::{Config, Geometry, stated};
+use super::config::{Config, Geometry, before_crop, stated};
 
 /// Models of up to this many pixels a side, such as those of MNIST and CIFAR, take whole images.
 const SMALL_SIDE: usize = 64;
@@ -133,11 +133,6 @@ impl Flags {
         };
         Ok(recipe)
     }
-}
-
-/// The size of which `sides` are this share, if a crop can be that.
-pub fn before_crop(sides: [usize; 2], share: f64) -> Option<[usize; 2]> {
-    (0.1..=1.0).contains(&share).then(|| sides.map(|side| (side as f64 / share) as usize))
 }
 
 fn in_words(input: &InputSpec, recipe: Recipe, config: &Config) -> String {

@@ -21,7 +21,14 @@ use crate::{Runtime, timing};
 pub enum Step {
     /// Prints the ONNX file and the name of a model on the hub or in a folder, and otherwise null.
     #[command(hide = true)]
-    FindModel { model: PathBuf },
+    FindModel {
+        model: PathBuf,
+        #[command(flatten)]
+        labels: source::Labels,
+    },
+    /// Checks a bundle, and prints its manifest.
+    #[command(hide = true)]
+    ReadManifest { bundle: PathBuf },
     /// Writes a line of notes, and then the model as a bundle would hold it.
     #[command(hide = true)]
     ReadModel {
@@ -106,7 +113,12 @@ impl Step {
     pub fn run(self) -> Result<()> {
         let mut out = io::stdout().lock();
         match self {
-            Self::FindModel { model } => serde_json::to_writer(&mut out, &source::find(&model)?)?,
+            Self::FindModel { model, labels } => {
+                serde_json::to_writer(&mut out, &source::find(&model, &labels)?)?;
+            }
+            Self::ReadManifest { bundle } => {
+                serde_json::to_writer(&mut out, Bundle::open(bundle)?.manifest())?;
+            }
             Self::ReadModel { model, output, form } => {
                 let (model, notes) = super::read_model(&model, output.as_deref(), form)?;
                 writeln!(out, "{}", json!(notes))?;

@@ -31,7 +31,7 @@ pub struct Summary {
     pub rebuilt_top1: Option<f64>,
     /// In random full groups.
     pub agreement: f64,
-    /// The same as the mean over the classes that the model gave, so that a rare one counts as much
+    /// The mean of the agreement over the classes that the model gave, so that a rare one counts as much
     /// as a common one.
     pub agreement_balanced: f64,
     /// In groups of one.
@@ -46,10 +46,42 @@ pub struct Summary {
     pub calibration_error: f64,
     /// One parity inference's time over one base inference's, for a full group.
     pub parity_cost: f64,
-    /// The same for a group of one.
+    /// One parity inference's time over one base inference's, for a group of one.
     pub parity_cost_alone: f64,
     /// In the manifest's order.
     pub sizes: Vec<SizeSummary>,
+}
+
+/// All that can be said of a classifier with no parity model.
+#[derive(Serialize)]
+pub(super) struct Accuracy {
+    model: String,
+    version: String,
+    images: usize,
+    skipped: usize,
+    base_top1: f64,
+}
+
+impl Accuracy {
+    pub(super) fn new(bundle: &Bundle, data: &Dataset, samples: &[Sample]) -> Option<Self> {
+        let truth = data.truth(samples.iter().map(|it| (it.image, it.label)))?;
+        (!samples.is_empty()).then(|| Self {
+            model: bundle.manifest().model.clone(),
+            version: bundle.manifest().version.clone(),
+            images: samples.len(),
+            skipped: data.len() - samples.len(),
+            base_top1: share(samples.iter().map(|it| truth[it.image] == it.label)),
+        })
+    }
+}
+
+impl fmt::Display for Accuracy {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { model, version, images, base_top1, .. } = self;
+        writeln!(f, "{model} version {version}, with no parity model, on {images} images")?;
+        writeln!(f, "\nRight label")?;
+        row(f, "the model", Some(*base_top1))
+    }
 }
 
 /// One size, in random groups.

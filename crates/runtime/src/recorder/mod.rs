@@ -13,7 +13,7 @@ use prost::Message;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64;
 use rustix::process::{Signal, set_parent_process_death_signal};
-use tailcut_bundle::answers::{Answer, COUNT, Known, KnownAnswers, pixel_count, record};
+use tailcut_bundle::answers::{Answer, COUNT, Known, KnownAnswers, Precedent, pixel_count, record};
 use tailcut_bundle::onnx::Model;
 use tailcut_bundle::{Bundle, Processor};
 use tailcut_core::{Code, Role};
@@ -35,7 +35,7 @@ pub struct Recorder {
     /// reproduce. That is about sixty inferences
     #[arg(long, value_name = "SECONDS", default_value_t = DEFAULT_TIMEOUT.as_secs())]
     answers_timeout_s: u64,
-    /// Have all servers compute the version as this processor, `avx2` or `sse`, so that such servers
+    /// Have all servers compute the version as this processor, `avx512`, `avx2` or `sse`, so that such servers
     /// can join later [default: the oldest that its servers have now]
     // Keeps a fleet open to older machines. Unset, as AVX-512 then takes 1.06 to 1.24 times as long
     // for some float models. Set it if an autoscaler may add older machines (journal 3700).
@@ -45,9 +45,12 @@ pub struct Recorder {
 
 fn older_processor(name: &str) -> Result<Processor, &'static str> {
     match name {
+        "avx512" => Ok(Processor::of(
+            "x86_64 sse4.1 avx f16c fma avx2 avx512f avx512bw avx512dq avx512vl avx512vnni",
+        )),
         "avx2" => Ok(Processor::of("x86_64 sse4.1 avx f16c fma avx2")),
         "sse" => Ok(Processor::of("x86_64 sse4.1")),
-        _ => Err("pass `avx2` or `sse`"),
+        _ => Err("pass `avx512`, `avx2` or `sse`"),
     }
 }
 
@@ -70,7 +73,7 @@ impl Args {
     pub fn record(
         &self,
         bundle: Bundle,
-        servers: &[Processor],
+        servers: &[String],
         notes: &mut Vec<String>,
     ) -> Result<(Bundle, Option<Duration>)> {
         if self.no_known_answers {
@@ -87,17 +90,18 @@ pub fn record_apart(bundle: &Bundle, timeout: Duration) -> Result<Bundle> {
 }
 
 impl Recorder {
-    /// Gives the bundle known answers that all of these `servers` can reproduce, and adds what the user
+    /// Gives the bundle known answers that all `servers`, given as their platforms, can reproduce, and adds what the user
     /// should know to `notes`. Also returns the time of one inference, if the model gave an output.
     pub fn record(
         &self,
         bundle: &Bundle,
-        servers: &[Processor],
+        servers: &[String],
         notes: &mut Vec<String>,
     ) -> Result<(Bundle, Option<Duration>)> {
         let timeout = Duration::from_secs(self.answers_timeout_s);
-        let servers = &Vec::from_iter(servers.iter().chain(&self.compute_as).cloned());
-        let shared = processor().shared_with(servers);
+        let servers = Vec::from_iter(servers.iter().map(|it| Precedent::of_platform(bundle, it)));
+        let processors = || servers.iter().map(|it| &it.processor).chain(&self.compute_as);
+        let shared = processor().shared_with(processors());
         let read = |bytes: Vec<u8>| {
             let (nanos, answers) = bytes.split_first_chunk().context("it wrote nothing")?;
             let took =
@@ -123,12 +127,13 @@ impl Recorder {
             let note = "it gives no output twice for made-up images, so servers have no known answers to reproduce";
             notes.push(note.into());
         }
-        let recorded = answers.processor();
-        let fleet =
-            servers.iter().find(|it| it.covers(&recorded)).map(|it| it.shared_with(servers));
-        answers.are_for_servers = fleet.is_some_and(|it| it.vectors() == recorded.vectors());
-        if answers.plan.is_none() && servers.iter().any(|it| it.vectors() != servers[0].vectors()) {
-            let note = "its servers have several kinds of processor, and all must compute it as one; \
+        let recorded = Precedent::of(bundle, &answers);
+        let fleet = processors().find(|it| it.covers(&recorded.processor));
+        answers.have_their_processor =
+            fleet.is_some_and(|it| it.shared_with(processors()) == recorded.processor);
+        answers.have_their_libraries = servers.iter().any(|it| it.libraries == recorded.libraries);
+        if answers.plan.is_none() && servers.iter().any(|it| *it != servers[0]) {
+            let note = "its servers differ in processors or libraries, and all must compute it alike; \
                 `tailcut status` names any that is slower for that, or cannot";
             notes.push(note.into());
         }
@@ -176,10 +181,28 @@ pub fn run_recorder(args: RecorderArgs) -> Result<()> {
     let (answers, mut took) = record_here(&bundle, Device::ONE_CORE, limit, &|_| ())?;
     if let Ok(mut runtime) = timing::on_kernels(&bundle) {
         took = timing::of_model(&bundle, &mut runtime)?;
+    } else if let count @ 1.. = dequantised_convolutions(&bundle)? {
+        eprintln!(
+            "note: ONNX Runtime runs {count} of its quantised convolutions in floats, which is slow\n\
+             hint: quantise it with `tailcut train --serve int8`, or with `activation_type=QUInt8`"
+        );
     }
     let mut stdout = io::stdout();
     stdout.write_all(&(took.as_nanos() as u64).to_le_bytes())?;
     Ok(stdout.write_all(&answers.to_bytes()).and_then(|()| stdout.flush())?)
+}
+
+/// The runtime's own quantiser writes signed activations by default, and it cannot fuse all of those.
+fn dequantised_convolutions(bundle: &Bundle) -> Result<usize> {
+    let facts = bundle.graph(Role::Model);
+    if !(facts.rounds_coarsely && facts.is_convolutional) {
+        return Ok(0);
+    }
+    let optimised = Bytes::from(Device::ONE_CORE.optimised(bundle)?);
+    let nodes = Model::decode(optimised)?.graph.unwrap_or_default().nodes;
+    let of = |operator| nodes.iter().filter(move |it| it.operator == operator);
+    let weights = of("Conv").filter_map(|it| it.inputs.get(1));
+    Ok(weights.filter(|name| of("DequantizeLinear").any(|it| it.outputs.contains(name))).count())
 }
 
 /// Also returns the median time of the model's runs, or zero if none gave an output. A model that may
@@ -227,14 +250,13 @@ pub fn record_here(
     drop(runtime);
     announce(None);
     answers.would_saturate = device.without_saturation(bundle, Role::Model)?.is_some();
-    let has_steps = bundle.has_steps(Role::Model);
-    if (has_steps || bundle.graph(Role::Model).is_convolutional) && !bundle.is_random(Role::Model) {
+    if bundle.has_steps(Role::Model) && !bundle.is_random(Role::Model) {
+        answers.plan = plan(bundle, device);
+        announce(None);
         let optimised = Bytes::from(device.optimised(bundle)?);
-        answers.plan = Model::decode(optimised.clone())?.graph.and_then(|it| plan(&it));
         let answered = probes[..COUNT].iter().filter(|it| it.outcome.output().is_some());
         let inputs = answered.map(|it| &it.input[..]);
-        answers.trace =
-            has_steps.then(|| trace(bundle, (device, optimised), inputs)).transpose()?;
+        answers.trace = Some(trace(bundle, (device, optimised), inputs)?);
     }
     times.sort();
     Ok((answers, times.get(times.len() / 2).copied().unwrap_or_default()))

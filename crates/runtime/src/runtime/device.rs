@@ -16,7 +16,7 @@ use rustix::fs::{MemfdFlags, memfd_create};
 use tailcut_bundle::Bundle;
 use tailcut_core::Role;
 
-use super::platform::processor;
+use super::platform::{libraries, processor, processor_in_words};
 use super::seal::Seal;
 use super::{FILES, batch_norm, saturation};
 use crate::library;
@@ -54,6 +54,13 @@ impl Device {
     /// What defines a version's outputs. It has no pool of threads.
     pub const ONE_CORE: Self =
         Self { execution_provider: Provider::Cpu, inference_threads: NonZeroUsize::MIN };
+
+    /// Sound machines with the same description give the same bits. Stored known answers have one,
+    /// so its wording must not change.
+    pub fn platform(self) -> Result<String> {
+        let Device { execution_provider: provider, inference_threads: threads } = self;
+        Ok(format!("{}; {}; {provider:?} x{threads}", processor_in_words(), libraries()?))
+    }
 
     /// Fails if ONNX Runtime is not there, or could load no bundle on this device.
     pub fn check(self) -> Result<()> {
@@ -99,7 +106,7 @@ impl Device {
         self.builder(environment)?.commit_from_memory(onnx)
     }
 
-    /// The same, with a seal on its weights if they are in this process's memory. `read` gives the
+    /// Opens a session, with a seal on its weights if they are in this process's memory. `read` gives the
     /// model, and is called again if there can be no seal.
     pub(super) fn open_sealed(
         self,
@@ -117,12 +124,19 @@ impl Device {
         Ok((self.open(environment, &read()?)?, Seal::default()))
     }
 
+    pub(super) fn seal(self, environment: &Environment, onnx: Vec<u8>) -> Result<(Session, Seal)> {
+        Self::seal_by(|| self.builder(environment), onnx)
+    }
+
     /// ONNX Runtime takes every weight from our allocator only when it reads its own format. So we
     /// have it write the optimised model in that, and read it back.
-    pub(super) fn seal(self, environment: &Environment, onnx: Vec<u8>) -> Result<(Session, Seal)> {
+    pub(super) fn seal_by(
+        builder: impl Fn() -> ort::Result<SessionBuilder>,
+        onnx: Vec<u8>,
+    ) -> Result<(Session, Seal)> {
         let (original, optimised) = (in_memory(onnx)?, in_memory(Vec::new())?);
         let write = || -> ort::Result<_> {
-            let builder = (self.builder(environment)?)
+            let builder = builder()?
                 .with_config_entry("session.save_model_format", "ORT")?
                 // This session never runs.
                 .with_config_entry("session.disable_prepacking", "1")?
@@ -131,7 +145,7 @@ impl Device {
         };
         write()?;
         let (session, seal) = Seal::over(|| -> ort::Result<_> {
-            let builder = (self.builder(environment)?)
+            let builder = builder()?
                 .with_config_entry("session.load_model_format", "ORT")?
                 .with_optimization_level(GraphOptimizationLevel::Disable)?
                 .with_env_allocators()?;
@@ -156,7 +170,7 @@ impl Device {
         Ok((session, move || fs::read(path_of(&optimised))))
     }
 
-    fn builder(self, environment: &Environment) -> ort::Result<SessionBuilder> {
+    pub(super) fn builder(self, environment: &Environment) -> ort::Result<SessionBuilder> {
         let threads = self.inference_threads.get();
         let provider = match self.execution_provider {
             Provider::Cpu => None,

@@ -14,11 +14,11 @@ use tailcut_bundle::onnx::with_outputs;
 use tailcut_bundle::others::Element;
 use tailcut_bundle::{Bundle, Datatype, InputTensor, Output, floats};
 use tailcut_core::Role;
-use tailcut_kernels::crew::Threads;
+use tailcut_kernels::crew::{Crew, Threads};
 use tailcut_kernels::{Encoder, Failure, Images, InstructionSet, Network, Shape};
 
 use self::body::Body;
-use super::{Alignment, Device, FILES, Split, outputs, processor, run_session, value};
+use super::{Alignment, Device, FILES, Provider, Split, outputs, run_session, value};
 use crate::library;
 
 /// Of the probes that the two are compared on: noise, and stripes as wide as an image.
@@ -27,6 +27,8 @@ const STRIPES: [usize; 2] = [0, 8];
 const WINS: usize = 4;
 /// The runtime must win by more than this, since its weights have yet to be checked after a run.
 const MARGIN: f32 = 1.03;
+/// From this time on it must win by that much, since only the kernels can share a job among lanes.
+const LONG: (Duration, f32) = (Duration::from_millis(25), 1.2);
 /// Set to `always`, it leaves out that race. Set to `never`, it leaves out the kernels.
 const CHOICE: &str = "TAILCUT_KERNELS";
 const NO_KERNELS: &str = "this processor has no kernels";
@@ -37,49 +39,50 @@ type Compared = (Kernels, Vec<u8>, Vec<Output>);
 /// For the model, or for all sizes of the parity model.
 pub struct Kernels {
     body: Body,
-    /// That share each run.
-    threads: usize,
     /// Whether they give the model's only output, so that a job never enters the runtime.
     pub give_all: bool,
+    /// See [`tailcut_kernels::Split::identity`].
+    identity: u64,
     /// What the last run found, until someone asks.
     was_whole: Option<bool>,
 }
 
 impl Kernels {
-    fn new(body: Body, threads: usize) -> Self {
-        Self { body, threads, give_all: false, was_whole: None }
+    fn new(body: Body, identity: u64, (bundle, role): (&Bundle, Role)) -> Self {
+        let give_all =
+            body.output_name() == bundle.output_name(role) && bundle.other_outputs(role).is_empty();
+        Self { body, give_all, identity, was_whole: None }
     }
 
     /// For the file that this role runs, and so many threads in each inference. It comes with the session
     /// for the rest of the model. The error says why the runtime must do it all.
     pub fn open(bundle: &Bundle, role: Role, threads: usize) -> Result<Split> {
-        ensure!(!is_chosen("never"), "{CHOICE} says so");
+        ensure!(allows_kernels(), "{CHOICE} says so");
         let roles = Vec::from_iter(bundle.roles().filter(|it| it.is_parity() == role.is_parity()));
         let (mut kernels, head, expected) = match bundle.graph(Role::Model).is_convolutional {
             true => Self::of_convolutions(bundle, &roles, threads)?,
-            false => Self::of_transformer(bundle, &roles, threads)?,
+            false => Self::of_transformer(bundle, &roles)?,
         };
-        kernels.give_all = kernels.body.output_name() == bundle.output_name(role)
-            && bundle.other_outputs(role).is_empty();
         let mut head = Device::ONE_CORE.seal(library::environment()?, head)?;
         ensure!(
             probe(bundle, &roles, Some(&mut kernels), &mut head.0)? == expected,
             "they give other bits"
         );
-        Ok((kernels, head))
+        Ok((Some(kernels), head))
     }
 
     /// No race is needed, since the runtime takes several times as long for this form.
-    fn of_transformer(bundle: &Bundle, roles: &[Role], threads: usize) -> Result<Compared> {
+    fn of_transformer(bundle: &Bundle, roles: &[Role]) -> Result<Compared> {
         let (role, graph, device) = (roles[0], bundle.graph(roles[0]), Device::ONE_CORE);
         ensure!(graph.rounds_coarsely && !graph.is_opaque, "it is no plain network in int8");
-        let set = InstructionSet::available().find(is_shown).context(NO_KERNELS)?;
+        let set = InstructionSet::available().next().context(NO_KERNELS)?;
         let shapes = roles.iter().map(|&it| shape(bundle, it)).collect::<Result<Vec<_>>>()?;
         let file = bundle.read_verified(FILES[usize::from(role.is_parity())])?;
         let (encoder, head) = Encoder::split(file.into(), &shapes, set)?;
         let whole = with_outputs(device.read(bundle, role)?, &[encoder.output_name()]);
         let mut whole = device.open(library::environment()?, &Bytes::from(whole))?;
-        let mut kernels = Self::new(Body::Transformer(encoder, None), threads);
+        // It is planned from the model's own file, so no runtime has a part in its arithmetic.
+        let mut kernels = Self::new(Body::Transformer(encoder, None), 0, (bundle, role));
         let expected = kernels.compare_with(&mut whole, bundle, roles)?;
         Ok((kernels, head, expected))
     }
@@ -93,7 +96,7 @@ impl Kernels {
             threads == 1 || graph.rounds_coarsely,
             "its convolutions would have only one thread"
         );
-        let set = instruction_set(graph.rounds_coarsely).context(NO_KERNELS)?;
+        let narrowest = InstructionSet::available().last().context(NO_KERNELS)?;
         let shapes = roles.iter().map(|&it| shape(bundle, it)).collect::<Result<Vec<_>>>()?;
 
         let (environment, device) = (library::environment()?, Device::ONE_CORE);
@@ -105,22 +108,22 @@ impl Kernels {
             Ok(given[0].try_extract_tensor::<f32>()?.1.to_vec())
         };
         let split = |set| Network::split(optimised.clone(), &shapes, set, &evaluate);
-        // Sums in int8 are the same on every set, so computing as an older processor need not slow them.
-        let own =
-            InstructionSet::available().next().filter(|&it| graph.rounds_coarsely && it != set);
-        let tailcut_kernels::Split { network, head } =
-            own.and_then(|it| split(it).ok()).map_or_else(|| split(set), Ok)?;
+        // Every set gives the same bits, but the widest may not fit the runtime's blocks of floats.
+        let best = InstructionSet::available().next().filter(|&it| it != narrowest);
+        let tailcut_kernels::Split { network, head, identity } =
+            best.and_then(|it| split(it).ok()).map_or_else(|| split(narrowest), Ok)?;
         let expected = probe(bundle, roles, None, &mut whole)?;
         drop(whole);
         let mut body =
             device.open(environment, &with_outputs(optimised.into(), &[network.output_name()]))?;
-        let mut kernels = Self::new(Body::Convolutions(network, None), 1);
+        let mut kernels = Self::new(Body::Convolutions(network, None), identity, (bundle, role));
         kernels.compare_with(&mut body, bundle, roles)?;
+        // Servers of any kind may share a model that they run all of, so no race may take that from them.
         ensure!(
-            is_chosen("always") || kernels.outrun(&mut body, bundle, role)?,
+            kernels.give_all || is_chosen("always") || kernels.outrun(&mut body, bundle, role)?,
             "the runtime is quicker"
         );
-        Ok((Self { threads, ..kernels }, head, expected))
+        Ok((kernels, head, expected))
     }
 
     /// On the kernels' own output, since a head may give one answer for very different ones. It returns the
@@ -157,16 +160,25 @@ impl Kernels {
             let ours = cpu_time(|| self.run(bundle, (role, &row), &false.into()).map(drop))?;
             let theirs =
                 cpu_time(|| Ok(runtime.run(vec![(image.name, value(image)?)]).map(drop)?))?;
-            Ok(ours <= theirs.mul_f32(MARGIN))
+            Ok(ours <= theirs.mul_f32(if theirs < LONG.0 { MARGIN } else { LONG.1 }))
         })
     }
 
+    fn run(
+        &mut self,
+        bundle: &Bundle,
+        job: (Role, &[u8]),
+        stop: &AtomicBool,
+    ) -> Result<InputTensor<'_>> {
+        self.run_with(bundle, job, (&Threads(1), stop))
+    }
+
     /// The input has been checked.
-    pub fn run(
+    pub fn run_with(
         &mut self,
         bundle: &Bundle,
         (role, row): (Role, &[u8]),
-        stop: &AtomicBool,
+        (crew, stop): (&dyn Crew, &AtomicBool),
     ) -> Result<InputTensor<'_>> {
         let (spec, shape) = (&bundle.manifest().input, role.size().map_or(0, |it| it.index()));
         let (decoded, aligned): (_, Vec<f32>);
@@ -187,7 +199,7 @@ impl Kernels {
                 }
             })
         };
-        let result = self.body.run((shape, images), (&Threads(self.threads), stop))?;
+        let result = self.body.run((shape, images), (crew, stop))?;
         self.was_whole = (!matches!(result, Err(Failure::Stopped))).then_some(result.is_ok());
         Ok(result?)
     }
@@ -219,29 +231,21 @@ fn cpu_time(work: impl FnOnce() -> Result<()>) -> Result<Duration> {
     Ok((clock_gettime(ClockId::ThreadCPUTime) - start).try_into()?)
 }
 
-fn is_shown(set: &InstructionSet) -> bool {
-    processor().has(match set {
-        InstructionSet::Avx2 => "avx2",
-        InstructionSet::AvxVnni => "avxvnni",
-        InstructionSet::Avx512 => "avx512vnni",
-    })
+/// See [`KnownAnswers::plan`](tailcut_bundle::answers::KnownAnswers::plan).
+pub fn plan(bundle: &Bundle, device: Device) -> Option<u64> {
+    let graph = bundle.graph(Role::Model);
+    // No other graph can end in our kernels, and opening them takes as long as a load.
+    (device.execution_provider == Provider::Cpu && graph.rounds_coarsely && graph.is_convolutional)
+        .then_some(())?;
+    let (kernels, _) = Kernels::open(bundle, Role::Model, device.inference_threads.get()).ok()?;
+    kernels.filter(|it| it.give_all).map(|it| it.identity)
 }
 
-/// None where the runtime has quicker instructions than our kernels do.
-fn instruction_set(is_int8: bool) -> Option<InstructionSet> {
-    let processor = processor();
-    InstructionSet::available().find(is_shown).filter(|&set| {
-        let quicker: &[_] = match (set, is_int8) {
-            (InstructionSet::Avx2, false) | (InstructionSet::AvxVnni, _) => &["avx512f"],
-            (InstructionSet::Avx2, true) => &["avx512f", "avxvnni"],
-            (InstructionSet::Avx512, false) => &[],
-            (InstructionSet::Avx512, true) => &["amx"],
-        };
-        !quicker.iter().any(|it| processor.has(it))
-    })
+pub fn allows_kernels() -> bool {
+    !is_chosen("never")
 }
 
-fn is_chosen(choice: &str) -> bool {
+pub(super) fn is_chosen(choice: &str) -> bool {
     std::env::var_os(CHOICE).is_some_and(|it| it == choice)
 }
 
@@ -260,7 +264,7 @@ fn jobs(bundle: &Bundle, roles: &[Role]) -> impl Iterator<Item = (Role, Vec<u8>)
     roles.iter().flat_map(|&role| STRIPES.map(|it| (role, stripes(bundle, role, it))))
 }
 
-fn probe(
+pub(super) fn probe(
     bundle: &Bundle,
     roles: &[Role],
     mut kernels: Option<&mut Kernels>,
@@ -273,7 +277,7 @@ fn probe(
                 bundle,
                 (role, &row),
                 Alignment::Aligned,
-                kernels.as_deref_mut(),
+                kernels.as_deref_mut().map(|it| (it, &Threads(1) as &dyn Crew)),
                 session,
                 &stop,
             )

@@ -4,31 +4,22 @@
 //! So a process that must compute as an older processor does has Linux trap `cpuid`, and hides the
 //! newer sets from it (journal 3041).
 
+use std::fs;
 use std::sync::OnceLock;
 
 use anyhow::Result;
-use tailcut_bundle::Processor;
+use tailcut_bundle::{Processor, sha256};
 
-use super::Device;
-use crate::library;
+use crate::library::{self, Library};
 
 static IMITATED: OnceLock<Processor> = OnceLock::new();
-
-impl Device {
-    /// Sound machines with the same description give the same bits. Stored known answers have one,
-    /// so its wording must not change.
-    pub fn platform(self) -> Result<String> {
-        let Device { execution_provider: provider, inference_threads: threads } = self;
-        Ok(format!("{}; {}; {provider:?} x{threads}", processor_in_words(), libraries()?))
-    }
-}
 
 /// The one that this process computes as.
 pub fn processor() -> Processor {
     Processor::of(&processor_in_words())
 }
 
-fn processor_in_words() -> String {
+pub(super) fn processor_in_words() -> String {
     let is_shown = |set: &&str| IMITATED.get().is_none_or(|it| it.has(set));
     let words = arch::maker().into_iter().chain(arch::instruction_sets().filter(is_shown));
     format!("{} {}", std::env::consts::ARCH, Vec::from_iter(words).join(" "))
@@ -39,6 +30,8 @@ fn processor_in_words() -> String {
 pub fn imitate(other: &Processor) -> Result<()> {
     let shared = processor().shared_with([other]);
     if shared != processor() {
+        // Our own kernels give the same bits with any, so they learn of all first.
+        tailcut_kernels::amx::is_available();
         arch::hide_all_but(&shared)?;
         IMITATED.get_or_init(|| shared);
     }
@@ -57,7 +50,11 @@ pub fn libraries() -> Result<String> {
     };
     #[cfg(not(target_env = "gnu"))]
     let system = "";
-    Ok(format!("{system}; {}", ort::info()))
+    // A build from an archive names no commit, and so does not say which release it is.
+    let has_commit = ort::info().split(", ").any(|it| it.strip_prefix("git-commit-id=") > Some(""));
+    let file = Library::get().filter(|_| !has_commit).map(|it| fs::read(it.variable().1));
+    let hash = file.transpose()?.map(|it| format!(", sha256={:.16}", sha256(&it).to_string()));
+    Ok(format!("{system}; {}{}", ort::info(), hash.unwrap_or_default()))
 }
 
 macro_rules! detected {
@@ -112,7 +109,7 @@ mod arch {
         })
     }
 
-    /// Those that the runtime chooses its kernels by.
+    /// The sets that the runtime chooses its kernels by.
     pub fn instruction_sets() -> impl Iterator<Item = &'static str> {
         let sets = detected!(is_x86_feature_detected:
             "sse4.1" "avx" "f16c" "fma" "avx2" "avxvnni" "avxvnniint8" "avxneconvert"

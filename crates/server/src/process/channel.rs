@@ -4,7 +4,7 @@ use std::fs::File;
 use std::io::{self, ErrorKind, IoSlice, IoSliceMut};
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicU8};
 use std::time::Duration;
 
 use memmap2::MmapRaw;
@@ -80,6 +80,8 @@ pub struct Buffer(MmapRaw);
 pub struct Flags {
     pub has_begun: AtomicBool,
     pub is_cancelled: AtomicBool,
+    /// The threads that it may use at present.
+    pub lanes: AtomicU8,
 }
 
 #[expect(unsafe_code, reason = "the compiler cannot see another process take its turn")]
@@ -97,6 +99,13 @@ impl Buffer {
     pub fn bytes(&mut self) -> &mut [u8] {
         // SAFETY: they lie within the mapping, and the other process waits for its turn.
         unsafe { std::slice::from_raw_parts_mut(self.0.as_mut_ptr(), MAX_INPUT_BYTES) }
+    }
+
+    /// The first `length` bytes, and the flags.
+    pub fn job(&self, length: usize) -> (&[u8], &Flags) {
+        // SAFETY: as for `bytes`.
+        let bytes = unsafe { std::slice::from_raw_parts(self.0.as_ptr(), MAX_INPUT_BYTES) };
+        (&bytes[..length], self.flags())
     }
 
     pub fn flags(&self) -> &Flags {

@@ -18,6 +18,7 @@ use rustix::process::{
 use tailcut_bundle::Bundle;
 use tailcut_core::{Code, Role, SizeId};
 use tailcut_photo::{PhotoError, decode_job};
+use tailcut_runtime::crew::Elastic;
 use tailcut_runtime::recorder::record_here;
 use tailcut_runtime::{CodeReader, CodeSeal, Device, Interrupter, Provider, Runtime, allowance};
 
@@ -160,7 +161,9 @@ fn record(
 fn load(order: &Load, files: Vec<OwnedFd>, server: &Channel) -> Result<(Loaded, CodeSeal)> {
     let open = || {
         let bundle = open(order, files)?;
-        anyhow::Ok((Runtime::open_for_serving(&bundle, order.device)?, bundle))
+        let open =
+            if order.needs_kernels { Runtime::open_on_kernels } else { Runtime::open_for_serving };
+        anyhow::Ok((open(&bundle, order.device)?, bundle))
     };
     let (runtime, bundle) = at_priority(order.in_idle_time, open)??;
     let mut code = CodeSeal::take()?.into_reader();
@@ -195,7 +198,8 @@ impl Loaded {
         rustix::thread::set_name(c"tailcut-worker")?;
         let is_whole =
             self.bundle.roles().take(2).all(|it| self.runtime.take_changes(it).is_empty());
-        server.send(&Started { pid: getpid().as_raw_pid(), is_whole }, &[])?;
+        let can_share = [Role::Model, Role::Parity(SizeId(0))].map(|it| self.runtime.can_share(it));
+        server.send(&Started { pid: getpid().as_raw_pid(), is_whole, can_share }, &[])?;
         self.serve(&server, &mut buffer, &mut code)
     }
 
@@ -227,14 +231,17 @@ impl Loaded {
         buffer.flags().has_begun.store(true, SeqCst);
         // A signal that came before this may have been for the last job. The flag tells.
         self.runtime.interrupter().reset();
+        let (input, flags) = buffer.job(input_bytes);
+        let crew = Elastic::new(&flags.lanes);
         let result = match buffer.flags().is_cancelled.load(SeqCst) {
             true => Err(anyhow!("it was cancelled")),
             false => {
-                let input = &buffer.bytes()[..input_bytes];
                 // A decoder's panic says as little of the model as its error does.
                 let decode = AssertUnwindSafe(|| decode_job(&self.bundle, role, input));
                 let input = catch_unwind(decode).unwrap_or(Err(PhotoError::Bomb));
-                input.map_err(Into::into).and_then(|input| self.runtime.run(role, &input))
+                input
+                    .map_err(Into::into)
+                    .and_then(|input| self.runtime.run_with(&crew, role, &input))
             }
         };
         let refusal = allowance::take_refusal();
@@ -260,6 +267,7 @@ impl Loaded {
             } else {
                 began.elapsed()
             },
+            saved: crew.saved.get(),
         }
     }
 }

@@ -16,7 +16,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use tailcut_bundle::answers::KnownAnswers;
 use tailcut_bundle::{Bundle, Processor};
 use tailcut_observe::log::BackgroundStderr;
-use tailcut_runtime::{Device, Library, libraries, processor};
+use tailcut_runtime::{Device, Library, Provider, libraries, processor};
 
 use super::channel::Channel;
 use super::failure::Failure;
@@ -119,6 +119,8 @@ impl Loader {
             device,
             libraries: libraries()?,
             processor: job.processor.clone(),
+            needs_kernels: device.execution_provider == Provider::Cpu
+                && bundle.own_answers().is_some_and(|it| it.plan.is_some()),
             has_exact_answers: bundle.own_answers() == bundle.answers()
                 && bundle.answers().is_some_and(KnownAnswers::cover_the_model),
             record_within: job.record_in.map(|_| settings.loading_limit()),

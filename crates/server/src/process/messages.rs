@@ -21,6 +21,8 @@ pub struct Load {
     pub libraries: String,
     /// The one to compute as.
     pub processor: Processor,
+    /// The model may be admitted for its plan, and so must not be left to the runtime.
+    pub needs_kernels: bool,
     /// Whether answers that were recorded on a sound machine will hold the model to the very bits.
     pub has_exact_answers: bool,
     /// If set, it only records known answers, in the last of the files that come with this, and ends.
@@ -48,6 +50,8 @@ pub enum Progress {
 pub struct Started {
     pub pid: i32,
     pub is_whole: bool,
+    /// Whether a job of the model can be shared among lanes, and one of the parity model.
+    pub can_share: [bool; 2],
 }
 
 /// Its input is in the buffer. The worker puts a [`Reply`] there, and sends that one's length.
@@ -69,6 +73,8 @@ pub struct Reply {
     pub code_is_whole: bool,
     /// On one core this is CPU time, so that a wait for the core does not count.
     pub took: Duration,
+    /// What other lanes have taken off that.
+    pub saved: Duration,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -85,6 +85,11 @@ impl Runner {
         result
     }
 
+    /// Whether its present worker can share a job among lanes: the model's, and the parity model's.
+    pub fn can_share(&self) -> [bool; 2] {
+        self.worker.as_ref().map(|it| it.can_share).unwrap_or_default()
+    }
+
     /// Of the runs that its present worker has had.
     pub fn footprint(&self) -> Footprint {
         self.worker.as_ref().map(Worker::footprint).unwrap_or_default()

@@ -60,6 +60,8 @@ pub struct Timer {
     process: Pid,
     device: Device,
     limits: Limits,
+    /// Those that it has now, and the most since the last look.
+    lanes: (u8, u8),
     pub next_look: Time,
     /// From the last look until then.
     wait: Duration,
@@ -77,6 +79,7 @@ impl Timer {
             process,
             device,
             limits,
+            lanes: (1, 1),
             next_look: now() + wait,
             wait,
             cpu_at_last_look: cpu_time(process),
@@ -88,12 +91,18 @@ impl Timer {
     /// It now overruns unless it ends within about half of a run.
     pub fn expect_stop(&mut self) {
         let usual = self.limits.usual / (2 * OVERRUN_IN_RUNS);
-        *self = Self::start(self.process, self.device, Limits { usual, ..self.limits });
+        let afresh = Self::start(self.process, self.device, Limits { usual, ..self.limits });
+        *self = Self { lanes: self.lanes, ..afresh };
     }
 
     /// The reverse of that.
     pub fn expect_no_stop(&mut self) {
         self.limits.usual *= 2 * OVERRUN_IN_RUNS;
+    }
+
+    /// A thread that waits for another's piece spins, so their CPU times must not be added up.
+    pub fn resize(&mut self, lanes: u8) {
+        self.lanes = (lanes, lanes.max(self.lanes.1));
     }
 
     pub fn has_overrun(&self) -> bool {
@@ -103,7 +112,8 @@ impl Timer {
     /// Call it at [`next_look`](Self::next_look). It returns how long the child has worked since the last.
     pub fn look(&mut self) -> Result<Duration, Failure> {
         let before = std::mem::replace(&mut self.cpu_at_last_look, cpu_time(self.process));
-        let threads = self.device.inference_threads.get() as u32;
+        let lanes = std::mem::replace(&mut self.lanes.1, self.lanes.0);
+        let threads = self.device.inference_threads.get() as u32 * u32::from(lanes);
         let progress = match self.device.execution_provider {
             Provider::Cpu => self.cpu_at_last_look.saturating_sub(before) / threads,
             _ => self.wait,

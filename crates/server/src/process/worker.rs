@@ -39,6 +39,8 @@ pub struct Worker {
     /// The one core that it may use, if it is kept to one.
     core: Option<usize>,
     pub is_in_idle_class: bool,
+    /// See [`Started::can_share`].
+    pub can_share: [bool; 2],
     /// The size of each block that has left its seal, and the jobs that were shown to have written to them.
     pub changes: Vec<usize>,
     pub writers: Vec<(Role, Bytes, u64)>,
@@ -63,7 +65,8 @@ impl Worker {
         if timer.wait_for(&channel, &mut Priority::normal()).is_err() {
             _ = kill_process(loader.pid, Signal::KILL);
         }
-        let (Started { pid, is_whole }, _) = channel.receive().context("a worker did not start")?;
+        let (Started { pid, is_whole, can_share }, _) =
+            channel.receive().context("a worker did not start")?;
         ensure!(is_whole, Damaged::Weights);
         let pid = Pid::from_raw(pid).context("a worker has no id")?;
         Ok(Self {
@@ -77,6 +80,7 @@ impl Worker {
             oom_kills_at_start: oom_kills(),
             core: None,
             is_in_idle_class: false,
+            can_share,
             changes: Vec::new(),
             writers: Vec::new(),
             has_unexplained_changes: false,
@@ -139,6 +143,7 @@ impl Worker {
         room.ok_or_else(|| Failure::Failed("its input is too long".into()))?.copy_from_slice(input);
         self.buffer.flags().is_cancelled.store(false, SeqCst);
         self.buffer.flags().has_begun.store(false, SeqCst);
+        self.buffer.flags().lanes.store(1, SeqCst);
         self.timer = Some(Timer::start(self.pid, self.loader.device, limits));
         let alignment = std::mem::replace(&mut self.alignment, Alignment::Aligned);
         self.seed = self.next_seed.take().unwrap_or_else(rand::random);
@@ -152,6 +157,12 @@ impl Worker {
         let sent = self.channel.send(&job, &[]);
         self.has_ended = sent.is_err();
         sent.map_err(|error| Failure::NoWorker(error.into()))
+    }
+
+    /// Its job takes up more lanes, or gives some back, at the end of a piece of work.
+    pub fn resize(&mut self, lanes: u8) {
+        self.buffer.flags().lanes.store(lanes, SeqCst);
+        self.timer.iter_mut().for_each(|it| it.resize(lanes));
     }
 
     /// Runs a job to its end.

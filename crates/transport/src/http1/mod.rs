@@ -11,7 +11,7 @@ use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use hyper::{Method, StatusCode, Version};
+use hyper::{HeaderMap, Method, StatusCode, Version};
 use memchr::memmem;
 use tailcut_core::frontend::Cause;
 
@@ -33,11 +33,11 @@ use crate::{Limits, MAX_TIMEOUT, Origin, Service};
 const MOST_HEAD_BYTES: usize = 64 << 10;
 
 /// What follows a response.
-#[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum After {
     NextRequest,
     Close,
-    Upgrade,
+    /// With the headers of the request that asked for it.
+    Upgrade(Box<HeaderMap>),
 }
 
 pub(crate) struct Server<'a, S, T> {
@@ -110,7 +110,8 @@ impl<S: Service, T: ClientIo> Server<'_, S, T> {
         let mut head = match self.read_head(&mut lease).await {
             Ok(head) => head,
             Err(refusal) => {
-                _ = Box::pin(self.write(refusal, Version::HTTP_11, true, After::Close, None)).await;
+                _ = Box::pin(self.write(refusal, Version::HTTP_11, true, &After::Close, None))
+                    .await;
                 return After::Close;
             }
         };
@@ -143,14 +144,15 @@ impl<S: Service, T: ClientIo> Server<'_, S, T> {
         was_read: bool,
         [arrival, assumed]: [Arrival; 2],
     ) -> After {
-        let mut after = After::Upgrade;
-        if response.status != StatusCode::SWITCHING_PROTOCOLS {
+        let after = if response.status == StatusCode::SWITCHING_PROTOCOLS {
+            After::Upgrade(head.parts.headers.clone().into())
+        } else {
             let (stays, doubt) = self.look_behind(was_read, arrival, assumed).await;
-            after = if stays && head.keeps_alive { After::NextRequest } else { After::Close };
             origin.due.add_doubt(doubt);
-        }
+            if stays && head.keeps_alive { After::NextRequest } else { After::Close }
+        };
         let (version, has_body) = (head.parts.version, head.parts.method != Method::HEAD);
-        let write = |response, by| Box::pin(self.write(response, version, has_body, after, by));
+        let write = |response, by| Box::pin(self.write(response, version, has_body, &after, by));
         let is_answer = response.status.is_success();
         let mut writing = write(response, origin.due.deadline().filter(|_| is_answer));
         let (mut written, mut refusal) = (futures::poll!(&mut writing), None);
@@ -165,7 +167,9 @@ impl<S: Service, T: ClientIo> Server<'_, S, T> {
         }
         // A client that is slow to read must not keep the request's memory.
         drop((head, origin));
-        let written = if let Poll::Ready(written) = written { written } else { writing.await };
+        let written =
+            if let Poll::Ready(written) = written { written } else { (&mut writing).await };
+        drop(writing);
         written.map_or(After::Close, |()| after)
     }
 
@@ -276,7 +280,7 @@ impl<S: Service, T: ClientIo> Server<'_, S, T> {
         response: Response,
         version: Version,
         has_body: bool,
-        after: After,
+        after: &After,
         deadline: Option<Instant>,
     ) -> io::Result<()> {
         let (head, body) = match (after, version) {

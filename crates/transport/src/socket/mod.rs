@@ -142,6 +142,8 @@ impl<S: AsyncRead + AsyncWrite + Unpin + Send> Io for S {}
 
 /// One that a client has opened.
 pub(crate) trait ClientIo: Io {
+    fn fd(&self) -> &Arc<AsyncFd<OwnedFd>>;
+
     fn plain(&mut self) -> Option<&mut Socket> {
         None
     }
@@ -167,9 +169,17 @@ fn check(deadline: Option<Instant>) -> io::Result<()> {
     if is_late { Err(io::ErrorKind::TimedOut.into()) } else { Ok(()) }
 }
 
-impl ClientIo for TlsStream<Socket> {}
+impl ClientIo for TlsStream<Socket> {
+    fn fd(&self) -> &Arc<AsyncFd<OwnedFd>> {
+        &self.get_ref().0.fd
+    }
+}
 
 impl ClientIo for Box<Socket> {
+    fn fd(&self) -> &Arc<AsyncFd<OwnedFd>> {
+        &self.fd
+    }
+
     fn plain(&mut self) -> Option<&mut Socket> {
         Some(self)
     }

@@ -65,6 +65,11 @@ impl<'a> Checker<'a> {
         // A line that cannot be read vouches for nothing, which shows if a client got its answer.
         for line in audit_lines.filter_map(|line| serde_json::from_str::<Line>(line).ok()) {
             let Some(id) = line.members.get(line.slot).and_then(Member::query) else { continue };
+            let mut members = line.members.iter().filter_map(Member::query);
+            if members.any(|member| self.lost_clients.contains(&(member.home as usize))) {
+                audited.insert((id, line.group), None);
+                continue;
+            }
             let verdict = self.examine(&line, &mut membership);
             if let Err(violation) = verdict {
                 self.flag(violation, format_args!("query {id} in group {}", line.group));

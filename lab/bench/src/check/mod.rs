@@ -5,6 +5,7 @@
 
 mod groups;
 mod oracle;
+mod outcomes;
 mod pauses;
 mod responses;
 mod retries;
@@ -19,6 +20,7 @@ use tailcut_bundle::Bundle;
 use tailcut_workload::{Attempt, Client, FaultEvent, Histogram, Node, Tally, Workload};
 
 use self::oracle::{Upload, Version};
+pub use self::outcomes::Outcome;
 use self::pauses::Pauses;
 use self::retries::Retries;
 pub use self::violations::{Violation, Violations};
@@ -30,6 +32,8 @@ pub struct Verdict {
     pub tally: Tally,
     /// How long after they were due the queries left.
     pub generator_lag: Histogram,
+    /// Of each attempt in the measured time.
+    pub outcomes: Vec<Outcome>,
 }
 
 /// Checks the records of one run, one from each host. `bundles` must include those it served.
@@ -78,7 +82,10 @@ pub fn check(records: &[Record], bundles: &[Bundle]) -> Result<Verdict> {
         queries: vec![Vec::new(); workload.fleet.frontends],
         rebuilt: Vec::new(),
         queries_move: first.client == Client::Tailcut,
-        lost_audit_logs: lost_audit_logs(records, &workload),
+        lost_audit_logs: unrecorded(records, Kind::Frontends, &workload)
+            .map(|index| format!("{}-", Node::Frontend(index)))
+            .collect(),
+        lost_clients: unrecorded(records, Kind::of_clients(first.client), &workload).collect(),
         pauses: Pauses::default(),
         retries,
         workload: &workload,
@@ -86,6 +93,7 @@ pub fn check(records: &[Record], bundles: &[Bundle]) -> Result<Verdict> {
             violations: Violations::default(),
             tally: Tally::new(&workload),
             generator_lag: Histogram::default(),
+            outcomes: Vec::new(),
         },
     };
     for log in records.iter().flat_map(|record| &record.logs) {
@@ -113,15 +121,11 @@ fn uploads(records: &[Record], retries: &Retries) -> Result<Vec<Upload>> {
     Ok(uploads.into_iter().collect())
 }
 
-/// How the names of groups begin whose frontends' hosts left no record.
-fn lost_audit_logs(records: &[Record], workload: &Workload) -> Vec<String> {
-    let is_lost = |index: &usize| {
-        !records
-            .iter()
-            .any(|record| share(&record.parts, Kind::Frontends, workload).contains(index))
-    };
-    let lost = (0..workload.fleet.frontends).filter(is_lost);
-    lost.map(|index| format!("{}-", Node::Frontend(index))).collect()
+/// The frontends, or their clients, whose hosts left no record.
+fn unrecorded(records: &[Record], kind: Kind, workload: &Workload) -> impl Iterator<Item = usize> {
+    let shares = records.iter().map(|record| share(&record.parts, kind, workload));
+    let recorded: FxHashSet<_> = shares.flatten().collect();
+    (0..workload.fleet.frontends).filter(move |index| !recorded.contains(index))
 }
 
 struct Checker<'a> {
@@ -137,7 +141,10 @@ struct Checker<'a> {
     /// Behind a proxy, a query can be in a group on each frontend that it has been to, and no
     /// frontend's fault excuses a broken connection.
     queries_move: bool,
+    /// How the names of groups begin whose frontends' hosts left no record.
     lost_audit_logs: Vec<String>,
+    /// The homes whose queries no record holds.
+    lost_clients: FxHashSet<usize>,
     /// Of the thread whose log is being read.
     pauses: Pauses,
     retries: Retries,
@@ -147,7 +154,9 @@ struct Checker<'a> {
 
 #[derive(Clone, Copy)]
 struct Query {
+    id: QueryId,
     due: Duration,
+    sent: Duration,
     attempt: Attempt,
     upload: Upload,
     frontend: Option<u32>,

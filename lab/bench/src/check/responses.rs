@@ -8,7 +8,7 @@ use tailcut_core::frontend::Cause;
 use tailcut_workload::{Attempt, Change, Ending, Node};
 
 use super::oracle::{Upload, resembles, scores};
-use super::{Checker, Query, Rebuilt, Violation};
+use super::{Checker, Outcome, Query, Rebuilt, Violation};
 use crate::record::{Entry, QueryId, Response};
 
 /// How long after a fault's end its frontend may still break connections: a restart takes time.
@@ -23,7 +23,9 @@ impl<'a> Checker<'a> {
                 let earlier = earlier.transpose()?;
                 let upload = Upload { image, stamp: self.are_stamped.then_some(id) };
                 let query = Query {
+                    id,
                     due,
+                    sent: at,
                     attempt: Attempt {
                         frontend: frontend.unwrap_or(id.home) as usize,
                         stream,
@@ -114,6 +116,10 @@ impl<'a> Checker<'a> {
     fn count(&mut self, query: Query, at: Duration, ending: Ending, cause: Cause) {
         let latency = at.saturating_sub(query.due);
         self.verdict.tally.record_attempt(query.attempt, latency, ending, cause);
+        if self.verdict.tally.measures(query.due) {
+            let deadline = self.workload.deadline_of(query.attempt.stream);
+            self.verdict.outcomes.push(Outcome::new(&query, latency, deadline, ending, cause));
+        }
     }
 
     /// What to blame if this response is a miss. A refusal says, but no frontend can know that its

@@ -10,6 +10,7 @@ mod relay;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
+use std::num::NonZeroU32;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -54,11 +55,31 @@ pub struct Setup<'a> {
     pub audited: bool,
     /// Whether each node is drained and started again, in turn, during the measured time.
     pub rolling_restart: bool,
+    /// One query in so many asks for a trace.
+    pub trace_every: Option<NonZeroU32>,
     /// `None` if the whole fleet runs here.
     pub split: Option<&'a Split>,
 }
 
-impl Setup<'_> {
+impl<'a> Setup<'a> {
+    /// A whole fleet on this machine, under the default policy, with stock clients and no audit.
+    pub fn new(workload: &'a Workload, bundles: &'a [Bundle], dir: &'a Path) -> Self {
+        Self {
+            workload,
+            policy: Policy::default(),
+            most_rebuilt: None,
+            client: Client::Stock,
+            other_proxy: None,
+            program: None,
+            bundles,
+            dir,
+            audited: false,
+            rolling_restart: false,
+            trace_every: None,
+            split: None,
+        }
+    }
+
     /// All model servers that run under this policy.
     pub fn servers(&self) -> usize {
         self.workload.fleet.grown_by(self.policy.spare(self.workload.fleet.spare))

@@ -102,7 +102,7 @@ impl Process {
         self.child.try_wait().ok()?
     }
 
-    /// The same, with the end of its log.
+    /// How it ended, if it has, with the end of its log.
     pub fn crash(&mut self) -> Option<String> {
         let status = self.exit_status()?;
         Some(format!("{status}\n{}", self.log_tail()).trim_end().to_owned())

@@ -1,5 +1,6 @@
 //! `tailcut bench`
 
+use std::num::NonZeroU32;
 use std::path::PathBuf;
 
 use anyhow::Result;
@@ -57,6 +58,12 @@ pub struct Args {
     // test draining. It gains nothing to measure (journal 013).
     #[arg(long)]
     rolling_restart: bool,
+    /// One query in so many asks its frontend for a trace, whose id ends in the query's. Frontends
+    /// send traces to $OTEL_EXPORTER_OTLP_ENDPOINT.
+    // Shows where each query's time goes. Off, as it needs a collector. Use it with
+    // benchmarks/phases.py (journal 4400).
+    #[arg(long, value_name = "N")]
+    trace_every: Option<NonZeroU32>,
     /// Plays the workload on another serving system, which this shell command runs. See
     /// docs/benchmarking.md.
     #[arg(long, value_name = "COMMAND", conflicts_with_all = ["policy", "client", "rolling_restart", "parts", "nodes"])]
@@ -95,6 +102,7 @@ pub fn run(args: Args) -> Result<()> {
         dir,
         audited: true,
         rolling_restart: args.rolling_restart,
+        trace_every: args.trace_every,
         split: split.as_ref(),
     };
     let record = match &args.external {

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Result, ensure};
 
 use crate::assets::{BundleArgs, Images};
+use crate::check::Outcome;
 use crate::record::{Record, digest_of};
 use crate::report::Report;
 use crate::split;
@@ -24,6 +25,9 @@ pub struct Args {
     // report the loss with the figures. Nothing was measured (journal 045).
     #[arg(long)]
     partial: bool,
+    /// Writes a row of CSV for each query: when it was due, how long it took and how it ended.
+    #[arg(long, value_name = "FILE")]
+    queries: Option<PathBuf>,
     /// Prints the summary as one JSON object.
     // Gives output that a program can parse. Off, as people read the usual form more easily: use it
     // in scripts. Nothing was measured, and it has no journal entry.
@@ -56,6 +60,9 @@ pub fn run(args: Args) -> Result<()> {
         records[0].images.each = images.each;
     }
     let report = Report::new(&records, &bundles)?;
+    if let Some(path) = &args.queries {
+        Outcome::write_csv(&report.verdict.outcomes, path)?;
+    }
     report.print(args.json)?;
     report.conclude()
 }

@@ -5,17 +5,23 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use tailcut_bundle::Bundle;
-use tailcut_workload::{Workload, table};
+use tailcut_workload::{Row, Spent, Summary, Tally, Workload, table};
 
 use crate::assets::{BundleArgs, Images, Times, inference_time};
 use crate::cluster::Setup;
 use crate::interrupt;
 use crate::plot::{self, Curve};
+use crate::record::Record;
 use crate::report::Report;
 
 const WORKLOAD: &str = include_str!("../../../../workloads/demo.toml");
 const RUNS: [(&str, &str); 3] =
     [("plain", "plain"), ("re-sending", "resend"), ("with parity", "auto")];
+/// A machine's speed drifts, so the policies take short turns, and each is first once.
+const TURNS: u8 = RUNS.len() as u8;
+const TURN: [&str; 2] = ["duration_s=6", "warmup_s=2"];
+/// The share of CPU time that a virtual machine may lose before it shows in the misses.
+const MUCH_STOLEN: f64 = 0.02;
 /// Twice the margin that a frontend keeps for the way to its client and back.
 const BUSY_LAG_MS: f64 = 5.0;
 /// Idle servers, for each square root of their number. That leaves twenty 70% busy, and gives a
@@ -43,6 +49,10 @@ const ROWS: [&str; 13] = [
 pub struct Args {
     /// Another workload to compare the policies on [default: workloads/demo.toml].
     workload: Option<PathBuf>,
+    /// How often each policy plays, with another seed each time [default: 3 short turns, or 1 of a
+    /// workload that is given].
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..), conflicts_with = "live")]
+    turns: Option<u8>,
     /// Instead, keep a fleet running behind a web page where you can freeze servers and send photos.
     // Lets you cause the faults yourself. Off, as it needs a browser and never ends. Use it to show
     // tailcut to somebody. Nothing was measured (journal 052).
@@ -58,15 +68,13 @@ pub fn run(args: Args) -> Result<()> {
         return crate::live::run(args.page);
     }
     let crate::live::Args { bundle, data, .. } = args.page;
+    let turn = TURN.map(String::from);
     let (workload, text) = match (&args.workload, &bundle) {
         (Some(path), _) => Workload::load_with(path, &[])?,
-        (None, Some(dir)) => {
-            let text = real_job(&Bundle::open(dir)?)?;
-            (text.parse()?, text)
-        }
+        (None, Some(dir)) => Workload::parse_with(real_job(&Bundle::open(dir)?)?, &turn)?,
         (None, None) => {
             eprintln!("The model is tiny, so a delay of 32 ms stands in for an inference.");
-            (WORKLOAD.parse()?, WORKLOAD.into())
+            Workload::parse_with(WORKLOAD.into(), &turn)?
         }
     };
     crate::hardware::prepare_for(&workload)?;
@@ -75,56 +83,98 @@ pub fn run(args: Args) -> Result<()> {
     let images = Images { are_stamped: true, ..images };
     eprintln!(
         "The deadline is {} ms, and servers freeze at random.\n\
-         The same servers get the same queries and the same freezes, three times:\n\
+         The same servers get the same queries and the same freezes, in turns:\n\
          with no redundancy, with stalled queries sent again, and with parity as well.",
         workload.deadline_ms
     );
 
-    let mut reports = Vec::new();
-    for (title, policy) in RUNS {
-        eprint!("\n{title}: ");
-        let (dir, policy) = (tempfile::tempdir()?, policy.parse().expect("a known policy"));
-        let setup = Setup {
-            workload: &workload,
-            policy,
-            most_rebuilt: None,
-            bundles: &bundles,
-            dir: dir.path(),
-            audited: true,
-            client: tailcut_workload::Client::Stock,
-            other_proxy: None,
-            program: None,
-            rolling_restart: false,
-            split: None,
-        };
-        reports.push((title, Report::new(&[crate::run::run(&setup, &text, &images)?], &bundles)?));
+    let turns = args.turns.unwrap_or(if args.workload.is_some() { 1 } else { TURNS });
+    let mut totals = RUNS.map(|_| Total::new(&workload));
+    for turn in 0..turns {
+        let seed = workload.seed.wrapping_add(turn.into());
+        let workload = Workload { seed, ..workload.clone() };
+        for place in (0..RUNS.len()).map(|place| (place + usize::from(turn)) % RUNS.len()) {
+            let (title, policy) = RUNS[place];
+            eprint!("\n{title}, turn {} of {turns}: ", turn + 1);
+            let dir = tempfile::tempdir()?;
+            let setup = Setup {
+                policy: policy.parse().expect("a known policy"),
+                audited: true,
+                ..Setup::new(&workload, &bundles, dir.path())
+            };
+            totals[place].add(crate::run::run(&setup, &text, &images)?, &bundles)?;
+        }
+    }
+    show(&totals, workload.deadline())?;
+    totals.iter().flat_map(|total| &total.reports).try_for_each(Report::conclude)
+}
+
+/// One policy's turns.
+struct Total {
+    tally: Tally,
+    spent: Spent,
+    reports: Vec<Report>,
+}
+
+impl Total {
+    fn new(workload: &Workload) -> Self {
+        Self { tally: Tally::new(workload), spent: Spent::default(), reports: Vec::new() }
     }
 
-    let rows = |report: &Report| {
-        report.rows().into_iter().filter(|(label, _)| ROWS.contains(&label.trim())).collect()
-    };
-    let columns: Vec<_> = reports.iter().map(|(title, report)| (*title, rows(report))).collect();
-    let curves: Vec<_> = reports
-        .iter()
-        .map(|(title, report)| Curve {
-            title,
-            answers: report.verdict.tally.answers(),
-            offered: report.summary.counts.offered,
-        })
-        .collect();
-    println!("\n{}\n{}", table(&columns), plot::text(&curves, workload.deadline()));
-    std::fs::write(PLOT, plot::svg(&curves, workload.deadline())?)
+    fn add(&mut self, record: Record, bundles: &[Bundle]) -> Result<()> {
+        self.spent = self.spent.plus(record.usage.inference);
+        let report = Report::new(&[record], bundles)?;
+        self.tally.merge(&report.verdict.tally);
+        self.reports.push(report);
+        Ok(())
+    }
+
+    fn summary(&self) -> Summary {
+        let violations = self.reports.iter().map(|report| report.summary.violations).sum();
+        Summary { violations, ..self.tally.summary(self.spent, self.reports[0].summary.servers) }
+    }
+
+    fn stolen(&self) -> f64 {
+        let stolen: f64 = self.reports.iter().map(|report| report.hosts[0].stolen).sum();
+        stolen / self.reports.len() as f64
+    }
+
+    fn rows(&self) -> Vec<Row> {
+        let mut rows = self.summary().rows();
+        rows.retain(|(label, _)| ROWS.contains(&label.trim()));
+        rows.push(("CPU that the host took", format!("{:.1}%", self.stolen() * 100.0)));
+        rows
+    }
+}
+
+fn show(totals: &[Total], deadline: Duration) -> Result<()> {
+    let titled = || RUNS.iter().map(|&(title, _)| title).zip(totals);
+    let columns = Vec::from_iter(titled().map(|(title, total)| (title, total.rows())));
+    let curves = Vec::from_iter(titled().map(|(title, total)| Curve {
+        title,
+        answers: total.tally.answers(),
+        offered: total.summary().counts.offered,
+    }));
+    println!("\n{}\n{}", table(&columns), plot::text(&curves, deadline));
+    std::fs::write(PLOT, plot::svg(&curves, deadline)?)
         .with_context(|| format!("cannot write `{PLOT}`"))?;
     println!("Every answer was checked against the model. The plot is also in {PLOT}");
-    let lags = reports.iter().map(|(_, report)| report.generator_lag_p999_ms);
-    let lag_ms = lags.fold(0.0, f64::max);
+
+    let reports = totals.iter().flat_map(|total| &total.reports);
+    let lag_ms = reports.map(|report| report.generator_lag_p999_ms).fold(0.0, f64::max);
     if lag_ms > BUSY_LAG_MS {
         eprintln!(
             "warning: this machine was busy, and held up even the sending of queries by up to \
              {lag_ms:.0} ms. No policy can hide that, so all miss fewer on an idle one."
         );
     }
-    reports.iter().try_for_each(|(_, report)| report.conclude())
+    if totals.iter().any(|total| total.stolen() > MUCH_STOLEN) {
+        eprintln!(
+            "warning: this virtual machine's host took some of its CPU, as the table shows. \
+             A policy that lost more is at a disadvantage."
+        );
+    }
+    Ok(())
 }
 
 /// `workloads/uploads.toml`, scaled to this model and this machine. The cores that servers do not get
@@ -141,8 +191,6 @@ fn real_job(bundle: &Bundle) -> Result<String> {
     );
     Ok(format!(
         "seed = 1
-         duration_s = 20
-         warmup_s = 3
          deadline_ms = {deadline_ms}
          fleet = {{ servers = {servers}, spare = 0, frontends = 1, racks = {racks} }}
          service = {{ lanes = 1, median_ms = 0, sigma = 0 }}

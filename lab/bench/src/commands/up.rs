@@ -9,7 +9,8 @@ use tailcut_core::frontend::Policy;
 use tailcut_fleet::Model;
 use tailcut_fleet::commands::deploy::stored_among;
 use tailcut_fleet::store::Address;
-use tailcut_fleet::timing::{Timing, in_int8};
+use tailcut_fleet::timing::{self as advice, Timing};
+use tailcut_objects::Local;
 use tailcut_runtime::{bare, timing};
 use tailcut_workload::Workload;
 
@@ -66,7 +67,7 @@ pub fn run(args: Args) -> Result<()> {
     }
     workload.deadline_ms = args.deadline_ms.map_or(workload.deadline_ms, Into::into);
     let scratch = tempfile::tempdir()?;
-    let open = |path: &PathBuf| {
+    let open = |path: &Local| {
         let stored = |manifest: &_| match args.state.join("store").is_dir() {
             true => Ok(stored_among(&stored_models(&args.state)?.0, manifest)),
             false => Ok((None, false)),
@@ -76,7 +77,8 @@ pub fn run(args: Args) -> Result<()> {
         notes.iter().for_each(|note| eprintln!("note: {note}"));
         Ok(bundle.dir().to_owned())
     };
-    let dirs = args.models.iter().map(open).collect::<Result<_>>()?;
+    let sources = args.models.iter().map(|it| Local::model(it)).collect::<Result<Vec<_>>>()?;
+    let dirs = sources.iter().map(open).collect::<Result<_>>()?;
     let mut bundles = BundleArgs { dirs }.open(&workload)?;
     let _lock = lock(&args.state)?;
     if !args.state.join("store").is_dir() {
@@ -114,19 +116,7 @@ pub fn run(args: Args) -> Result<()> {
     // One left by a runner that was killed would tell a waiting script that we are ready.
     let _ = fs::remove_file(&fleet_file);
 
-    let setup = Setup {
-        workload: &workload,
-        policy: args.policy,
-        most_rebuilt: None,
-        bundles: &bundles,
-        dir: &args.state,
-        audited: false,
-        client: tailcut_workload::Client::Stock,
-        other_proxy: None,
-        program: None,
-        rolling_restart: false,
-        split: None,
-    };
+    let setup = Setup { policy: args.policy, ..Setup::new(&workload, &bundles, &args.state) };
     let mut cluster = match Cluster::start(&setup, &[]) {
         Err(_) if interrupt::requested() => return Ok(()),
         started => started?,
@@ -179,12 +169,14 @@ fn request_to_try(bundle: &Bundle, source: &Path, deadline_ms: f64) -> Result<St
     let route = if embeds { "/embed" } else { "/classify" };
 
     let inference_ms = timing::of_model(bundle, &mut timing::load(bundle)?)?.as_secs_f64() * 1e3;
-    let timing = Timing { inference_ms, deadline_ms, int8_time: manifest.int8_time() };
+    let timing = Timing { inference_ms, deadline_ms };
     eprintln!("note: on one core here, the model {timing}");
     if timing.fits() {
         return Ok(route.into());
     }
-    eprintln!("hint: {}", timing.remedy(&in_int8(source), "--deadline-ms"));
+    let source = advice::source::<bare::Args>(source);
+    let remedy = timing.remedy(&manifest.model, &source, "--deadline-ms");
+    eprintln!("hint: {}", advice::beside_sharing(&remedy));
     Ok(format!("{route}\\?timeout={}", (timing.enough_ms() * 1e3).clamp(1e6, 6e7)))
 }
 

@@ -48,7 +48,7 @@ pub struct Port {
     link: Mutex<Link>,
     /// When a capped link will have carried all that is queued, outwards and inwards.
     free_at: [Mutex<Instant>; 2],
-    /// Of those that its machine sent.
+    /// A count of the packets that its machine sent.
     packets: Mutex<Packets>,
 }
 

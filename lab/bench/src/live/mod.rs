@@ -68,19 +68,7 @@ pub fn run(Args { port, open, bundle, data }: Args) -> Result<()> {
         workload = workload_for(inference)?;
     }
     let dir = tempfile::tempdir()?;
-    let setup = Setup {
-        workload: &workload,
-        policy: Default::default(),
-        most_rebuilt: None,
-        bundles: &bundles,
-        dir: dir.path(),
-        audited: false,
-        client: tailcut_workload::Client::Stock,
-        other_proxy: None,
-        program: None,
-        rolling_restart: false,
-        split: None,
-    };
+    let setup = Setup::new(&workload, &bundles, dir.path());
     eprintln!("starting {} servers", setup.servers());
     let cluster = Cluster::start(&setup, &[])?;
     let traffic = Traffic::new(&workload, bundles[0].manifest(), images, cluster.frontends());

@@ -63,6 +63,7 @@ impl<'a> Traffic<'a> {
             images: &images,
             frontends: self.frontends.clone(),
             first_frontend: 0,
+            trace_every: None,
             progress: Progress::default(),
         };
         let player = load.players(&[0])?.pop().expect("one frontend gets one player");

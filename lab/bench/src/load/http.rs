@@ -4,6 +4,7 @@
 
 use std::io::Write;
 use std::net::{SocketAddr, TcpStream};
+use std::num::NonZeroU32;
 use std::time::Duration;
 
 use serde::Deserialize;
@@ -18,6 +19,9 @@ use crate::tenants::token_of;
 pub const PROBE: &[u8] = b"GET /v2/health/ready HTTP/1.1\r\nhost: tailcut\r\n\r\n";
 /// The path that [`PROBE`] asks for.
 pub const READY: &str = "/v2/health/ready";
+
+/// A W3C `traceparent`, around a query's id and before the last digit, which asks for a trace if it is 1.
+const TRACEPARENT: [&str; 2] = ["traceparent: 00-0000000000000001", "-0000000000000001-0"];
 
 /// The whole response, if it comes within a second.
 fn get(address: SocketAddr, path: &str) -> Option<String> {
@@ -54,6 +58,8 @@ pub fn link_traffic(address: SocketAddr) -> Option<LinkTraffic> {
 pub struct Template {
     bytes: Vec<u8>,
     id_at: usize,
+    /// Where the id goes in its `traceparent`, and how often that asks for a trace.
+    trace: Option<(usize, NonZeroU32)>,
     stamp: Option<Stamp>,
 }
 
@@ -61,7 +67,19 @@ impl Template {
     /// By stream.
     pub fn all(load: &Load) -> Vec<Vec<Self>> {
         let streams = load.workload.traffic.streams.len().max(1) as u16;
-        (0..streams).map(|stream| Self::of_stream(load, stream)).collect()
+        let traced = |template: Self| template.traced(load.trace_every);
+        let of_stream = |stream| Self::of_stream(load, stream).into_iter().map(traced).collect();
+        (0..streams).map(of_stream).collect()
+    }
+
+    fn traced(mut self, every: Option<NonZeroU32>) -> Self {
+        let Some(every) = every else { return self };
+        let line_end = self.bytes.iter().position(|&byte| byte == b'\n');
+        let at = line_end.expect("a request has a first line") + 1;
+        let header = TRACEPARENT.join(&"0".repeat(QueryId::LENGTH)) + "0\r\n";
+        self.bytes.splice(at..at, header.bytes());
+        let trace = Some((at + TRACEPARENT[0].len(), every));
+        Self { id_at: self.id_at + header.len(), trace, ..self }
     }
 
     fn of_stream(load: &Load, stream: u16) -> Vec<Self> {
@@ -118,7 +136,7 @@ impl Template {
             header.len(),
         );
         let id_at = text.find(&placeholder).expect("just written");
-        Self { id_at, bytes: [text.as_bytes(), prefix].concat(), stamp: None }
+        Self { id_at, bytes: [text.as_bytes(), prefix].concat(), trace: None, stamp: None }
     }
 
     fn stamped_bytes(&self) -> usize {
@@ -133,6 +151,11 @@ impl Template {
         image: &'a [u8],
     ) -> (&'a [u8], &'a [u8]) {
         write!(&mut self.bytes[self.id_at..], "{query}").expect("ids have one length");
+        if let Some((at, every)) = self.trace {
+            let is_sampled = u8::from(query.number % every == 0);
+            write!(&mut self.bytes[at..], "{query}{}{is_sampled}", TRACEPARENT[1])
+                .expect("ids have one length");
+        }
         if let Some(stamp) = &self.stamp {
             let stamp_at = self.bytes.len() - stamp.bytes();
             stamp.apply(stamp_id, &mut self.bytes[stamp_at..]);

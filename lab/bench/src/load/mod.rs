@@ -12,6 +12,7 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
+use std::num::NonZeroU32;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -49,6 +50,8 @@ pub struct Load<'a> {
     pub frontends: Vec<SocketAddr>,
     /// The place of the first of them in the whole fleet.
     pub first_frontend: usize,
+    /// One query in so many asks for a trace, whose id ends in its own.
+    pub trace_every: Option<NonZeroU32>,
     pub progress: Progress,
 }
 

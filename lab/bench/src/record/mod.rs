@@ -19,7 +19,7 @@ pub use crate::query_id::QueryId;
 use crate::split::Part;
 
 /// A record file is this line, then a [`Saved`] in postcard's encoding, under zstd.
-const MAGIC: &[u8] = b"tailcut record 11\n";
+const MAGIC: &[u8] = b"tailcut record 12\n";
 
 /// One host's part of a run. Its times count from the run's start.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -26,6 +26,12 @@ pub fn draw(seed: u64, queries: u64) -> Drawn {
     let (servers, frontends) = draw.fleet();
     let load = draw.between(0.2..0.8);
     let peak_qps = (load * servers * draw.service(deadline_ms, load)).round();
+    // It takes nothing from the generator, so that a seed's other draws do not depend on it.
+    if seed.is_multiple_of(5) {
+        let serial_share = f64::from(1 + (seed / 5 % 8) as u8) / 32.0;
+        draw.tables += &format!("serial_share = {serial_share}\n");
+        draw.notes.push(format!("serial_share {serial_share}"));
+    }
     let duration_s = (queries as f64 / peak_qps).max(SHORTEST_S).ceil();
     let warmup_s = (WARMUP_QUERIES * frontends / peak_qps).max(2.0).ceil();
     draw.traffic(peak_qps, duration_s);

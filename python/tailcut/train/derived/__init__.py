@@ -8,6 +8,6 @@ nothing, a cheaper `stem` and `lessons` from the model make up for it. Only thos
 from .build import Derived
 from .fidelity import FAITHFUL
 from .network import Cannot
-from .served import Served, in_int8
+from .served import Served, in_bf16, in_int8
 
-__all__ = ["FAITHFUL", "Cannot", "Derived", "Served", "in_int8"]
+__all__ = ["FAITHFUL", "Cannot", "Derived", "Served", "in_bf16", "in_int8"]

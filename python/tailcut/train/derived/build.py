@@ -76,6 +76,7 @@ class Derived:
         self.sample = Sample(job.model, job.images, indices, job.threads, job.seconds_left() / 10)
         merging = encoder and encoder.network(source)
         self.merges_tokens, self.network = bool(merging), merging or self._open()
+        self._encoder = encoder
         patch = encoder.encoder.stem.side if merging else networks.first_stride(self.network)
         self.views = Views((job.model.height, job.model.width), patch)
         self.takes_batches = networks.takes_batches(self.network, self.sample.pixels[:3])
@@ -155,7 +156,7 @@ class Derived:
             photos = quantising.photos(self.job)
             few = photos[: quantising.PHOTOS // 4]
             tiles = [*view(photos), *(tile for other in others for tile in other(few))]
-            network = quantising.quantised(network, precision.operators, tiles, self.job.map)
+            network = quantising.quantised(network, precision.operators, tiles, self.job.threads)
         if not self.takes_batches:
             network = networks.one_by_one(network)
         elif not quantising.is_quantised(precision.network):
@@ -198,6 +199,8 @@ class Derived:
             self.notes.append("there was no time left to learn; allow more `--minutes`")
             return None
         with self._attempt("the parity model could not be fine-tuned"):
+            if self._encoder and self.merges_tokens:
+                return self._adapted(self._encoder, end + self._search_seconds / 2)
             from .learning import learn
             from .lessons import distil
 
@@ -222,6 +225,22 @@ class Derived:
             return self._candidate(precision, tuned, plan, how, steps)
         keep_checkpoints(job.out)
         return None
+
+    def _adapted(self, encoder: Quantised, end: float) -> Candidate:
+        """It keeps the views that it learns, so it needs no second search."""
+        from .learning import learn
+        from .transformer.lesson import adapt
+
+        views = {x.view.tile: self.search.to_learn(x).view for _, x in self.plan}
+        # Smaller tiles err so much that the norms would suit them alone.
+        taught = [view for tile, view in views.items() if tile >= self.plan[0][1].view.tile]
+        say(f"fine-tuning, mostly on {taught[0]}")
+        lesson = adapt(self.job, encoder, self.source, self.network, taught)
+        network, steps = learn(self.job, lesson, "tuning", max(end - time.monotonic(), 1))
+        precision = replace(self.precision, network=network)
+        tuned = self._search(precision, self.views.whole)
+        plan = [(n, tuned.trial(views[x.view.tile], len(self.sample))) for n, x in self.plan]
+        return self._candidate(precision, tuned, plan, f"fine-tuned for {steps} steps", steps)
 
     def _with_stem(self, seconds: float) -> tuple[Precision, Search]:
         """The network with a learned stem, if that beats the one without. That goes by a

@@ -13,7 +13,7 @@ import onnx
 
 from ..cost import trace
 from ..graphs import Graph
-from .layers import Layer, tap
+from .layers import Layer, by_place, tap
 from .network import finish
 
 RECTIFIERS = {"Relu", "Clip"}
@@ -46,26 +46,26 @@ def equalised(
     run = tap(network, (name for stream in streams for name in stream.rounded))
 
     def peaks_in(tile: np.ndarray) -> dict[str, np.ndarray]:
-        return {name: np.abs(_by_place(x)).max(0) for name, x in run(tile[None]).items()}
+        return {name: np.abs(by_place(x)).max(0) for name, x in run(tile[None]).items()}
 
     by_photo, sample = each(peaks_in, tiles), run(tiles[0][None])
     for stream in streams:
         peaks = np.array([[photo[name] for photo in by_photo] for name in stream.rounded])
         peaks = (peaks / peaks.max((1, 2), keepdims=True).clip(1e-30)).max(0)
-        ranges = _ranges(peaks, stream.readers, _by_place(sample[stream.rounded[0]]))
-        for node in stream.makers:
-            for index, name in list(enumerate(node.input))[1:]:
-                node.input[index] = graph.constant((graph.value(name).T / ranges).T)
-        for node in (reader.node for reader in stream.readers):
-            layer = Layer(node, graph.value(node.input[1]))
-            matrix = layer.by_channel(len(ranges)) * ranges.reshape(len(layer.matrix), 1, -1, 1)
-            node.input[1] = graph.constant(layer.weights(matrix))
+        ranges = _ranges(peaks, stream.readers, by_place(sample[stream.rounded[0]]))
+        rescale(graph, stream, ranges, ranges)
     return finish(graph)
 
 
-def _by_place(x: np.ndarray) -> np.ndarray:
-    """[places, channels]"""
-    return x[0].reshape(x.shape[1], -1).T if x.ndim == 4 else x.reshape(-1, x.shape[-1])
+def rescale(graph: Graph, stream: Stream, divisors: np.ndarray, factors: np.ndarray) -> None:
+    """Its makers divide each channel, and its readers multiply it."""
+    for node in stream.makers:
+        for index, name in list(enumerate(node.input))[1:]:
+            node.input[index] = graph.constant((graph.value(name).T / divisors).T)
+    for node in (reader.node for reader in stream.readers):
+        layer = Layer(node, graph.value(node.input[1]))
+        matrix = layer.by_channel(len(factors)) * factors.reshape(len(layer.matrix), 1, -1, 1)
+        node.input[1] = graph.constant(layer.weights(matrix))
 
 
 def _ranges(peaks: np.ndarray, readers: list[Layer], sample: np.ndarray) -> np.ndarray:

@@ -13,10 +13,10 @@ FAITHFUL = 0.97
 """A model in int8 that agrees with its original less often than this is worth a warning."""
 
 FAITHFUL_COSINE = 0.99
-"""The same for the mean similarity of its embeddings."""
+"""Embeddings whose mean similarity to the original's is below this are worth a warning."""
 
 FAITHFUL_ERROR = 0.25
-"""The same for the largest error, as a share of the range of the values."""
+"""Other outputs are worth a warning if their largest error is over this share of their range."""
 
 
 class Agreement:
@@ -26,7 +26,9 @@ class Agreement:
         is_same = form.same_answer(found, sample.exact)[sample.is_random]
         self.mean, self.count = float(is_same.mean()), len(is_same)
         self.interval = interval(self.mean, self.count)
-        self.uncommon_kept = Classes(form, sample.exact).uncommon_kept(found, sample.is_random)
+        self.uncommon_kept = Classes(form, sample.exact).uncommon_kept(
+            found, sample.is_random, is_copy=True
+        )
         self.top1 = [sample.top1(scores.argmax(1)) for scores in (found, sample.exact)]
 
     def spec(self) -> dict[str, object]:
@@ -36,13 +38,13 @@ class Agreement:
             "images": self.count,
         }
 
-    def doubts(self) -> list[str]:
+    def doubts(self, precision: str) -> list[str]:
         if self.mean >= FAITHFUL and self.uncommon_kept >= UNCOMMON_FLOOR:
             return []
         return [
-            f"warning: the model quantises badly: in int8 it changes {1 - self.mean:.1%} of its "
-            f"answers, and can be relied on to keep {self.uncommon_kept:.0%} of the less common "
-            "ones\nhint: compare its accuracy on labelled photos before you serve it"
+            f"warning: the model quantises badly: in {precision} it changes {1 - self.mean:.1%} "
+            f"of its answers, and can be relied on to keep {self.uncommon_kept:.0%} of the less "
+            "common ones\nhint: compare its accuracy on labelled photos before you serve it"
         ]
 
     def __str__(self) -> str:
@@ -78,12 +80,12 @@ class Similarity:
             "images": self.count,
         }
 
-    def doubts(self) -> list[str]:
+    def doubts(self, precision: str) -> list[str]:
         if self.mean >= FAITHFUL_COSINE and self.error <= FAITHFUL_ERROR:
             return []
         return [
-            f"warning: the model quantises badly: in int8 its embeddings have a similarity of "
-            f"{self.mean:.3f}, and errors of up to {self.error:.0%} of their range\n"
+            f"warning: the model quantises badly: in {precision} its embeddings have a similarity "
+            f"of {self.mean:.3f}, and errors of up to {self.error:.0%} of their range\n"
             "hint: compare what your searches find before you serve it"
         ]
 

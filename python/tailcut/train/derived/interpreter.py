@@ -5,8 +5,9 @@ Converting it to a module and exporting that again would give a slower graph, an
 
 import math
 import operator
-from collections.abc import Callable
+from collections.abc import Callable, Container
 
+import numpy as np
 import onnx
 import torch
 import torch.nn.functional as F
@@ -14,7 +15,7 @@ from onnx import helper, numpy_helper
 from torch import Tensor
 
 from ..graphs import attributes
-from .network import Cannot
+from .network import Cannot, run
 
 
 class Interpreter:
@@ -23,22 +24,42 @@ class Interpreter:
         if unknown := {node.op_type for node in graph.node} - OPERATORS.keys():
             raise Cannot(f"it has operators that we cannot train: {', '.join(sorted(unknown))}")
         self.nodes = [(node, attributes(node)) for node in graph.node]
-        self.constants = {tensor.name: _tensor(tensor) for tensor in graph.initializer}
+        self.constants = {x.name: tensor(x) for x in graph.initializer}
 
-    def __call__(self, pixels: Tensor, changed: dict[str, Tensor]) -> dict[str, Tensor]:
-        """Every tensor's value, with `changed` in place of some constants."""
+    @classmethod
+    def checked(cls, network: onnx.ModelProto, pixels: np.ndarray) -> "Interpreter":
+        interpreter, expected = cls(network), run(network, pixels)
+        try:
+            found = interpreter(torch.tensor(pixels), {})[network.graph.output[0].name]
+        except Exception as error:  # PyTorch raises every type.
+            raise Cannot(error) from error
+        if not np.allclose(found, expected, 0, 0.01 * np.ptp(expected)):
+            raise Cannot("PyTorch gives other scores for it than ONNX Runtime does")
+        return interpreter
+
+    def __call__(
+        self, pixels: Tensor, changed: dict[str, Tensor], watched: Container[str] = ()
+    ) -> dict[str, Tensor]:
+        """Every tensor's value, with `changed` in place of some constants. Those that are
+        `watched` can have gradients."""
         values = self.constants | changed | {"": None, "pixels": pixels}
         for node, settings in self.nodes:
-            if node.op_type == "Split":
-                settings = settings | {"num_outputs": len(node.output)}
-            result = OPERATORS[node.op_type](*(values[name] for name in node.input), **settings)
-            results = result if isinstance(result, tuple) else [result]
-            values.update(zip(node.output, results, strict=False))
+            apply(node, settings, values)
+            if node.output[0] in watched:
+                values[node.output[0]].requires_grad_()
         return values
 
 
-def _tensor(tensor: onnx.TensorProto) -> Tensor:
-    return torch.tensor(numpy_helper.to_array(tensor))
+def apply(node: onnx.NodeProto, settings: dict, values: dict[str, Tensor]) -> None:
+    """Adds its outputs to the `values`."""
+    if node.op_type == "Split":
+        settings = settings | {"num_outputs": len(node.output)}
+    result = OPERATORS[node.op_type](*(values[name] for name in node.input), **settings)
+    values.update(zip(node.output, result if isinstance(result, tuple) else [result], strict=False))
+
+
+def tensor(proto: onnx.TensorProto) -> Tensor:
+    return torch.tensor(numpy_helper.to_array(proto))
 
 
 def _padded(x: Tensor, kernel, strides, pads, auto_pad, value=0.0) -> tuple[Tensor, list[int]]:
@@ -170,7 +191,7 @@ def _cast(x, *, to, **_):
 
 
 def _filled(shape, *, value=None):
-    return (torch.zeros(1) if value is None else _tensor(value))[0].expand(shape.tolist())
+    return (torch.zeros(1) if value is None else tensor(value))[0].expand(shape.tolist())
 
 
 OPERATORS: dict[str, Callable] = {
@@ -182,8 +203,10 @@ OPERATORS: dict[str, Callable] = {
     "Cast": _cast,
     "Clip": _clip,
     "Concat": lambda *parts, axis: torch.cat(parts, axis),
+    "Constant": lambda value: tensor(value),
     "ConstantOfShape": _filled,
     "Conv": _conv,
+    "DequantizeLinear": lambda x, scale, zero: (x.float() - zero) * scale,
     "Div": _divide,
     "Equal": torch.eq,
     "Erf": torch.erf,
@@ -209,6 +232,7 @@ OPERATORS: dict[str, Callable] = {
     "Mul": operator.mul,
     "Pad": _pad,
     "Pow": operator.pow,
+    "Range": lambda *limits: torch.arange(*(x.item() for x in limits)),
     "ReduceMean": _mean,
     "ReduceProd": lambda x: x.prod(0, keepdim=True),
     "Relu": F.relu,

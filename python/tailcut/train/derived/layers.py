@@ -59,6 +59,11 @@ class Layer:
         return picked.reshape(len(places), len(self.matrix), -1).swapaxes(0, 1)
 
 
+def by_place(x: np.ndarray) -> np.ndarray:
+    """[places, channels]"""
+    return x[0].reshape(x.shape[1], -1).T if x.ndim == 4 else x.reshape(-1, x.shape[-1])
+
+
 def tap(network: onnx.ModelProto, names: Iterable[str]) -> Callable[[np.ndarray], dict]:
     """A function from pixels to these tensors, by name."""
     names, tapped = list(dict.fromkeys(names)), onnx.ModelProto()

@@ -4,13 +4,10 @@ PyTorch's own threads do little for small batches of a mobile network, and Pytho
 other. So each core has a process, which prepares some photos or works out their gradient.
 """
 
-import ctypes
-import signal
 import time
 from collections.abc import Callable, Iterable, Iterator
-from concurrent.futures import Future, ProcessPoolExecutor, ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass
-from multiprocessing import get_context
 from statistics import fmean
 
 import numpy as np
@@ -24,6 +21,7 @@ from ..graphs import Graph
 from ..images import shared
 from ..job import Job
 from .network import finish
+from .workers import workers
 
 PIECE = 1 << 18
 """Of the gradients, for one thread to add up."""
@@ -87,7 +85,7 @@ class _Learner:
         batch = self.draw(0, 0)
         self.in_bfloat16 = min((False, True, False, True), key=lambda x: self._time(batch, x))
         self.drawn: list[Future] = []
-        self.pool = ProcessPoolExecutor(job.threads, get_context("fork"), _become_a_worker)
+        self.pool = workers(job.threads)
 
     def by_name(self, vector: Tensor) -> dict[str, Tensor]:
         parts = vector.split([shape.numel() for shape in self.shapes.values()])
@@ -166,19 +164,6 @@ def _draw(step: int, part: int) -> tuple:
 
 def _work(batch: tuple, part: int) -> float:
     return _learner.work(batch, part)
-
-
-def _become_a_worker() -> None:
-    # The parent decides when to stop, and a worker never outlives it.
-    signal.signal(signal.SIGINT, signal.SIG_IGN)
-    libc, pr_set_pdeathsig, m_trim_threshold, m_mmap_threshold = ctypes.CDLL(None), 1, -1, -3
-    libc.prctl(pr_set_pdeathsig, signal.SIGKILL)
-    # Freed maps are kept for the next batch, or much of the time goes on page faults.
-    libc.mallopt(m_trim_threshold, 1 << 30)
-    libc.mallopt(m_mmap_threshold, 1 << 25)
-    torch.set_flush_denormal(True)
-    # This renews PyTorch's thread pool after the fork, before autograd's threads race to do so.
-    torch.set_num_threads(1)
 
 
 class Soap(torch.optim.Optimizer):

@@ -6,6 +6,7 @@ import torch
 import torch.nn.functional as F
 from torch import Tensor
 
+from ..forms import Form
 from ..graphs import Graph
 from ..job import Job
 from . import network as networks
@@ -34,7 +35,7 @@ RATE = 1.5e-4
 def imitate(job: Job, stem: Stem, teacher: onnx.ModelProto) -> Lesson:
     """The stem learns to leave the later maps as they were. Every place in a photo is an example,
     so a few thousand photos are plenty."""
-    student = _interpreter(networks.up_to(stem.network, stem.probe), job.held_out.pixels[:1])
+    student = Interpreter.checked(networks.up_to(stem.network, stem.probe), job.held_out.pixels[:1])
     run = tap(networks.up_to(teacher, stem.probe), ["maps"])
     sides = np.array(job.model.image_shape[1:])
     patch = np.minimum(sides, PATCH)
@@ -68,7 +69,10 @@ def distil(job: Job, network: onnx.ModelProto, trials: list[Trial], batches: boo
     """The network learns to give, from a view of a photo, the model's scores for all of it. One
     step in eight is on the second of `trials`, so that it does not forget larger tiles."""
     form, tiles = job.model.form, trials[0].view(job.held_out.pixels[: BATCH if batches else 1])
-    student, spread = _interpreter(network, tiles), float(form.logits(job.held_out.exact).var())
+    student, spread = (
+        Interpreter.checked(network, tiles),
+        float(form.logits(job.held_out.exact).var()),
+    )
 
     def draw(step: int, random: np.random.Generator) -> tuple:
         trial = trials[step % 8 == 7]
@@ -81,21 +85,16 @@ def distil(job: Job, network: onnx.ModelProto, trials: list[Trial], batches: boo
     def loss(weights: dict, trial: Trial, pixels: np.ndarray, exact: np.ndarray) -> Tensor:
         parts = torch.from_numpy(pixels).split(BATCH if batches else 1)
         logits = torch.cat([student(part, weights)["logits"] for part in parts])
-        logits = logits.float() / trial.temperature + trial.shift
-        # With few photos to learn from, the scores of the unlikely classes are worth having too.
-        error = (logits - torch.from_numpy(form.logits(exact))).var(1, correction=0).mean()
-        return form.loss(logits, torch.from_numpy(exact), 1.0) + error / spread
+        return score_loss(form, logits.float() / trial.temperature + trial.shift, exact, 1 / spread)
 
     scales = _scales(network, student(torch.from_numpy(tiles), {}))
     return Lesson(network, scales, draw, loss, RATE)
 
 
-def _interpreter(network: onnx.ModelProto, pixels: np.ndarray) -> Interpreter:
-    interpreter, expected = Interpreter(network), networks.run(network, pixels)
-    found = interpreter(torch.from_numpy(pixels), {})[network.graph.output[0].name]
-    if not np.allclose(found, expected, 0, 0.01 * np.ptp(expected)):
-        raise Cannot("PyTorch gives other scores for it than ONNX Runtime does")
-    return interpreter
+def score_loss(form: Form, logits: Tensor, exact: np.ndarray, weight: float) -> Tensor:
+    """With few photos to learn from, the scores of the unlikely classes are worth having too."""
+    error = (logits - torch.from_numpy(form.logits(exact))).var(1, correction=0).mean()
+    return form.loss(logits, torch.from_numpy(exact), 1.0) + weight * error
 
 
 def _scales(network: onnx.ModelProto, values: dict[str, Tensor]) -> dict[str, Tensor]:

@@ -1,10 +1,13 @@
 """Static int8. Every scale is fixed here, so no member's pixels can affect another's scores."""
 
 import logging
+import math
 import os
 import tempfile
-from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
+from importlib.util import find_spec
 from itertools import takewhile
 from pathlib import Path
 from unittest import mock
@@ -20,7 +23,7 @@ from ..held_out import Sample
 from ..job import Job
 from .equalising import equalised
 from .layers import PRODUCTS, Layer
-from .network import NORMALISED, finish, run
+from .network import NORMALISED, Cannot, finish, run
 from .rounding import round_again
 
 PHOTOS = 128
@@ -65,8 +68,18 @@ def recipes(network: onnx.ModelProto) -> list[set[str]]:
     """The sets of operators that are worth quantising. More is faster, and may be less exact."""
     operators = {node.op_type for node in network.graph.node}
     if operators & {"Softmax", "LayerNormalization"}:
-        return [PRODUCTS]
+        # Among norms a convolution reads a stream with huge peaks, and errs the most.
+        return [
+            PRODUCTS - {"Conv"}
+            if _weights(network, "Conv") < _weights(network, "MatMul") / 6
+            else PRODUCTS
+        ]
     return [PRODUCTS | _BETWEEN] + [PRODUCTS | _BETWEEN | _GATES] * ("Sigmoid" in operators)
+
+
+def _weights(network: onnx.ModelProto, operator: str) -> int:
+    names = {node.input[1] for node in network.graph.node if node.op_type == operator}
+    return sum(math.prod(x.dims) for x in network.graph.initializer if x.name in names)
 
 
 def photos(job: Job) -> np.ndarray:
@@ -81,18 +94,33 @@ def with_rare_classes(usual: np.ndarray, held_out: Sample, form: Form) -> np.nda
 
 
 def quantised(
-    network: onnx.ModelProto, operators: set[str], tiles: Sequence[np.ndarray], each: Callable
+    network: onnx.ModelProto, operators: set[str], tiles: Sequence[np.ndarray], threads: int
 ) -> onnx.ModelProto:
-    """`tiles` show what each tensor holds. `each` maps a function over a list, on many threads."""
+    """`tiles` show what each tensor holds."""
+
+    def each(function: Callable, items: Iterable) -> list:
+        with ThreadPoolExecutor(threads) as pool:
+            return list(pool.map(function, items))
+
     even = equalised(network, tiles, each)
     before, after = (run(x, np.stack(tiles[:2])) for x in (network, even))
-    graph = Graph(even if np.allclose(before, after, 0, 1e-3 * np.ptp(before)) else network)
+    if np.allclose(before, after, 0, 1e-3 * np.ptp(before)):
+        network = even
+    if has_pytorch := find_spec("torch"):
+        from .amplifying import amplified
+        from .clipping import narrow_ranges
+        from .splitting import split
+
+        network = amplified(network, tiles, each, threads)
+    graph = Graph(network)
     if skipped := _narrow_first_layers(graph):
         _take_in_scale(graph)
-    else:
+    elif "Conv" in operators:
         _read_patches(graph)
         _fourth_channel(graph)
     network = finish(graph)
+    if has_pytorch and "Conv" in operators:
+        network = split(network, skipped, tiles, each)
     for number, node in enumerate(network.graph.node):
         node.name = f"node/{number}"
     # What comes before the first product only normalises pixels, which are 8 bits already.
@@ -118,10 +146,13 @@ def quantised(
             extra_options={
                 "MatMulConstBOnly": True,
                 # Where floats follow anyway, rounding a product only costs time and exactness.
-                "OpTypesToExcludeOutputQuantization": ["MatMul"] * (operators == PRODUCTS),
+                "OpTypesToExcludeOutputQuantization": ["MatMul"] * (operators <= PRODUCTS),
             },
         )
         graph = Graph(onnx.load(path))
+    if has_pytorch:
+        with suppress(Cannot):
+            narrow_ranges(graph, network, tiles, threads)
     round_again(graph, network, tiles, 63, each)
     return finish(graph, _clipped_as(Graph(network), "logits", graph, _unrounded(graph, "logits")))
 

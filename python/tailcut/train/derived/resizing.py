@@ -53,7 +53,22 @@ def with_global_pools(network: onnx.ModelProto, image: np.ndarray) -> onnx.Model
         if after == (1, 1) and tuple(attributes(node)["kernel_shape"]) == before:
             node.op_type = "GlobalAveragePool"
             set_attributes(node, {})
+    for node in [node for node in graph.nodes if node.op_type == "ReduceMean"]:
+        before, after = (shapes.get(name, ()) for name in (node.input[0], node.output[0]))
+        maker = graph.maker(node.input[0])
+        # After a smooth activation, a pool would have its input rounded once more.
+        is_rounded = maker is not None and maker.op_type in ("Relu", "Clip")
+        if is_rounded and _axes(graph, node) == {2, 3} and len(before) == 4:
+            step = "GlobalAveragePool", node.input[:1]
+            if len(after) == 2:
+                step = "Flatten", [graph.add("GlobalAveragePool", node.input[0])]
+            node.CopyFrom(onnx.helper.make_node(*step, node.output))
     return finish(graph)
+
+
+def _axes(graph: Graph, mean: onnx.NodeProto) -> set[int]:
+    listed = graph.value(mean.input[1]) if mean.input[1:] else attributes(mean).get("axes")
+    return set() if listed is None else {int(axis) % 4 for axis in listed}
 
 
 def _pad_as_needed(node: onnx.NodeProto, before: tuple[int, ...], after: tuple[int, ...]) -> None:

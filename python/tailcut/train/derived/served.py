@@ -1,9 +1,11 @@
-"""`--serve int8`: the quantised model takes the place of the user's."""
+"""`--serve`: the model in int8 or bf16 takes the place of the user's."""
 
 import math
-from collections.abc import Callable, Iterable
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from dataclasses import dataclass
+from importlib.util import find_spec
 
 import numpy as np
 import onnx
@@ -16,8 +18,8 @@ from ..graphs import Graph
 from ..held_out import MOST_BYTES, Sample
 from ..images import Images
 from ..model import Model
+from . import bf16, quantising, transformer
 from . import network as networks
-from . import quantising, transformer
 from .fidelity import Agreement, Similarity
 from .network import Cannot
 from .resizing import with_global_pools
@@ -25,7 +27,15 @@ from .resizing import with_global_pools
 WORTHWHILE = 0.8
 """Of the original's time."""
 
+BF16_GAINS = 0.9
+"""Any slower, and it is refused: the runtime by itself takes many times as long for that form."""
+
 MOST_COMPARED = 2000
+
+WITHOUT_PYTORCH = (
+    "note: its ranges hold every value, since PyTorch is not installed. With it, a mobile network "
+    "changes about a third as many answers"
+)
 
 STATIC = (
     "note: it has static int8, which is slower and less accurate than tailcut's form for "
@@ -35,7 +45,7 @@ STATIC = (
 
 @dataclass(frozen=True)
 class Served:
-    """The model in int8, and how it compares with the original."""
+    """The model in a lower precision, and how it compares with the original."""
 
     model: Model
     fidelity: Agreement | Similarity
@@ -45,19 +55,22 @@ class Served:
     notes: list[str]
     encoder: transformer.Quantised | None
     """If it has the form for transformers."""
+    precision: str = "int8"
 
     def spec(self) -> dict:
         """The manifest's `measured.original`."""
         return {"sha256": self.original, **self.fidelity.spec(), "time": round(self.time, 3)}
 
     def doubts(self) -> list[str]:
-        slow = "warning: int8 saves little time on this processor\nhint: leave out `--serve`"
-        return self.notes + self.fidelity.doubts() + [slow] * (self.time >= WORTHWHILE)
+        slow = f"warning: {self.precision} saves little time on this processor"
+        slow += "\nhint: leave out `--serve`"
+        doubts = self.fidelity.doubts(self.precision)
+        return self.notes + doubts + [slow] * (self.time >= WORTHWHILE)
 
     def __str__(self) -> str:
         return (
-            f"The model is served in int8, and `exact` means that model. It takes {self.time:.2f} "
-            f"of the original's time.\n{self.fidelity}"
+            f"The model is served in {self.precision}, and `exact` means that model. It takes "
+            f"{self.time:.2f} of the original's time.\n{self.fidelity}"
         )
 
 
@@ -73,26 +86,12 @@ def in_int8(
 ) -> Served:
     """Some of the `others` images set its ranges, `held_out` chooses what to quantise, and it is
     measured on the remaining ones, which cannot flatter it."""
-    is_embedding = model.outputs.form is None
-    if model.outputs.others and not is_embedding:
-        raise Unusable(
-            f"`--serve int8` keeps only class scores, and `{model.path}` has other outputs too",
-            "export it with that one output, or quantise it yourself and pass that file",
-        )
-
-    def each(function: Callable, items: Iterable) -> list:
-        with ThreadPoolExecutor(threads) as pool:
-            return list(pool.map(function, items))
-
-    def compare(other: Model, sample: Sample) -> Agreement | Similarity:
-        found = np.concatenate(each(other.run, sample.pixels[:, None]))
-        return Similarity(sample, found) if is_embedding else Agreement(sample, found, model.form)
-
+    judge = _Judge(model, images, held_out, threads, "int8")
     say("quantising the model that will be served")
     others = np.random.default_rng(seed).permutation(others)
     for_ranges, unseen = np.split(others, [min(quantising.PHOTOS, len(others) // 2)])
     photos, _ = images.read(for_ranges)
-    if not is_embedding:
+    if model.outputs.form is not None:
         photos = quantising.with_rare_classes(photos, held_out, model.form)
     encoder, notes = None, []
     if may_need_kernels and transformer.is_one(proto := onnx.load_from_string(model.bytes)):
@@ -101,16 +100,72 @@ def in_int8(
         except Exception as error:  # ONNX's tools raise every type.
             notes.append(f"{STATIC}: {Cannot(error)}")
     if not encoder:
-        times = _times(model, _candidates(model, photos, each))
+        notes += [WITHOUT_PYTORCH] * (not find_spec("torch"))
+        times = _times(model, _candidates(model, photos, threads))
     [best, *rivals] = times
     if rivals:
-        best = max(times, key=lambda x: (times[x] < WORTHWHILE, compare(x, held_out).mean))
+        best = max(times, key=lambda x: (times[x] < WORTHWHILE, judge.compare(x, held_out).mean))
+    fidelity = judge.measure(best, unseen, minutes)
+    return Served(best, fidelity, times[best], sha256(model.bytes), notes, encoder)
 
-    unseen = unseen[: min(MOST_COMPARED, MOST_BYTES // math.prod(model.image_shape))]
-    sample = Sample(model, images, unseen, threads, seconds=6 * minutes)
-    if held_out.truth is None:
-        sample.truth = None
-    return Served(best, compare(best, sample), times[best], sha256(model.bytes), notes, encoder)
+
+def in_bf16(
+    model: Model,
+    images: Images,
+    held_out: Sample,
+    others: np.ndarray,
+    threads: int,
+    seed: int,
+    minutes: float,
+) -> Served:
+    """It is measured on the `others` images. It raises `Unusable` if bf16 would save no time."""
+    judge = _Judge(model, images, held_out, threads, "bf16")
+    say("rounding the model that will be served to bf16")
+    with _refusal(model, "bf16"):
+        network = _network(model, held_out.pixels)
+        exact, imitation = (
+            _in_place_of(model, x) for x in bf16.rounded(network, held_out.pixels[0])
+        )
+        served = model.replaced_by(exact, imitation)
+        [_, why_not], times = on_a_server([model, served], seconds=2)
+        if why_not:
+            raise Cannot(f"tailcut's kernels do not run it here, since {why_not}")
+        if (time := times[1]["seconds"] / times[0]["seconds"]) >= BF16_GAINS:
+            raise Cannot(
+                f"it takes {time:.2f} of the time of floats here. It needs AMX, and a model that "
+                "is mostly matrix products"
+            )
+    fidelity = judge.measure(served, np.random.default_rng(seed).permutation(others), minutes)
+    return Served(served, fidelity, time, sha256(model.bytes), [], None, "bf16")
+
+
+class _Judge:
+    """Compares other models with the user's."""
+
+    def __init__(
+        self, model: Model, images: Images, held_out: Sample, threads: int, precision: str
+    ):
+        self.model, self.images, self.held_out, self.threads = model, images, held_out, threads
+        if model.outputs.others and model.outputs.form is not None:
+            raise Unusable(
+                f"`--serve {precision}` keeps only class scores, and `{model.path}` has other "
+                "outputs too",
+                "export it with that one output, or quantise it yourself and pass that file",
+            )
+
+    def compare(self, other: Model, sample: Sample) -> Agreement | Similarity:
+        with ThreadPoolExecutor(self.threads) as pool:
+            found = np.concatenate(list(pool.map(other.run, sample.pixels[:, None])))
+        if self.model.outputs.form is None:
+            return Similarity(sample, found)
+        return Agreement(sample, found, self.model.form)
+
+    def measure(self, other: Model, unseen: np.ndarray, minutes: float) -> Agreement | Similarity:
+        unseen = unseen[: min(MOST_COMPARED, MOST_BYTES // math.prod(self.model.image_shape))]
+        sample = Sample(self.model, self.images, unseen, self.threads, seconds=6 * minutes)
+        if self.held_out.truth is None:
+            sample.truth = None
+        return self.compare(other, sample)
 
 
 def _as_encoder(
@@ -133,22 +188,36 @@ def _times(model: Model, others: list[Model]) -> dict[Model, float]:
     return {x: stopwatch.ratios([(x.session, x.sample_feed())], seconds=2)[0] for x in others}
 
 
-def _candidates(model: Model, photos: np.ndarray, each: Callable) -> list[Model]:
-    try:
-        network = with_global_pools(networks.from_model(model), photos[0])
-        if quantising.is_quantised(network):
-            raise Cannot("it is quantised already")
-        unrounded, few = model.replaced_by(_in_place_of(model, network)), photos[:8]
-        own = model.run(few)
-        if not np.allclose(unrounded.run(few), own, rtol=0, atol=0.02 * np.abs(own).max()):
-            raise Cannot(f"taken as {model.form}, its scores change even before any rounding")
+def _candidates(model: Model, photos: np.ndarray, threads: int) -> list[Model]:
+    with _refusal(model, "int8"):
+        network = _network(model, photos)
         return [
-            model.replaced_by(_in_place_of(model, quantising.quantised(network, x, photos, each)))
+            model.replaced_by(
+                _in_place_of(model, quantising.quantised(network, x, photos, threads))
+            )
             for x in quantising.recipes(network)
         ]
+
+
+def _network(model: Model, photos: np.ndarray) -> onnx.ModelProto:
+    network = with_global_pools(networks.from_model(model), photos[0])
+    if quantising.is_quantised(network) or bf16.PREFIX.encode() in model.bytes:
+        raise Cannot("it is quantised already")
+    unrounded, few = model.replaced_by(_in_place_of(model, network)), photos[:8]
+    own = model.run(few)
+    if not np.allclose(unrounded.run(few), own, rtol=0, atol=0.02 * np.abs(own).max()):
+        raise Cannot(f"taken as {model.form}, its scores change even before any rounding")
+    return network
+
+
+@contextmanager
+def _refusal(model: Model, precision: str) -> Iterator[None]:
+    try:
+        yield
     except Exception as error:  # ONNX's tools raise every type.
-        problem = f"`{model.path}` cannot be served in int8: {Cannot(error)}"
-        raise Unusable(problem, "leave out `--serve`") from None
+        problem = f"the model cannot be served in {precision}: {Cannot(error)}"
+        hint = "try `--serve int8`" if precision == "bf16" else "leave out `--serve`"
+        raise Unusable(problem, hint) from None
 
 
 def _in_place_of(model: Model, network: onnx.ModelProto) -> bytes:

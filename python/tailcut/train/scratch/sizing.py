@@ -27,7 +27,9 @@ def choose_layers(
     """The largest network within both limits, or else the smallest there is."""
     images, shape = student.view(task, task.code.k)
     budget = (
-        MOST_WORK * multiply_adds(onnx.load_from_string(model.bytes), model.sample_feed()) / images
+        MOST_WORK
+        * multiply_adds(onnx.load_from_string(model.runnable), model.sample_feed())
+        / images
     )
     group = np.zeros((1, task.code.k, *task.shape), np.uint8)
     candidates = list(_candidates(max(shape[1:])))

@@ -155,7 +155,7 @@ impl<C: Code> SpotChecks<C> {
         None
     }
 
-    /// The same for a job that gave no output. If it `is_lost`, its input may be to blame.
+    /// Takes any job that gave no output. If it `is_lost`, its input may be to blame.
     pub(super) fn skip(&mut self, job: JobId, is_lost: bool) {
         let Some(mut case) = self.pending.remove(&job) else { return };
         let Some(turn) = self.turns.get_mut(&case.code.digest()) else { return };

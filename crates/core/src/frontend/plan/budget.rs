@@ -120,6 +120,10 @@ impl Budget {
         }
     }
 
+    pub fn busy(&self) -> f32 {
+        self.usage.busy
+    }
+
     pub fn runs_batches(&self) -> bool {
         self.usage.runs_batches
     }
@@ -132,7 +136,7 @@ impl Budget {
         self.saturated_reviews > 0
     }
 
-    /// The same, for longer than a burst.
+    /// Whether the servers have been saturated for longer than a burst.
     pub fn stays_saturated(&self) -> bool {
         self.saturated_reviews >= LONGEST_BURST
     }

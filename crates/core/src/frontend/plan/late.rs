@@ -21,6 +21,12 @@ impl<'a> LateChoice<'a> {
         cost.max(LEAST_BACKUP_COST)
     }
 
+    /// The chance of a miss at which a query gives up its own job, with so much of the allowance `used`.
+    pub fn price(used: f32) -> f32 {
+        let (least, most) = PRICE_OF_REBUILDING;
+        least + (most - least) * used.min(1.0).powf(REBUILDING_POWER)
+    }
+
     fn tools(&self, may_shrink: bool) -> impl Iterator<Item = &Tool<'a>> {
         self.tools
             .backups()
@@ -32,8 +38,7 @@ impl<'a> LateChoice<'a> {
     /// time that it would have. In lasting overload it `is_picky`.
     pub fn job(&self, smaller: Option<(f32, Duration)>, is_picky: bool) -> (Role, bool) {
         let (used, left_if_smaller) = smaller.unwrap_or_default();
-        let (least, most) = PRICE_OF_REBUILDING;
-        let price = least + (most - least) * used.powf(REBUILDING_POWER);
+        let price = Self::price(used);
         let left =
             |it: &Tool| if it.role.is_parity() { left_if_smaller.as_secs_f32() } else { self.left };
         // The less of its lane's time it frees, the more such jobs a burst will need.

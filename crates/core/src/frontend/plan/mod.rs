@@ -19,7 +19,7 @@ use std::time::Duration;
 
 pub use budget::Budget;
 pub use late::LateChoice;
-pub use latency::{Latency, Sample, Schedule};
+pub use latency::{Latency, Sample, Schedule, Width};
 pub use planner::{Arrivals, Planner};
 pub use policy::{Policy, Rules, UnknownPolicy, Use};
 pub use rebuilt::Rebuilt;

@@ -346,7 +346,7 @@ mod tests {
         let allowed = Duration::from_millis(58);
         let schedule =
             Schedule::new(latency.timing(Role::Model, allowed), Time::ZERO, Time::ZERO + allowed);
-        let tools = Tools::new((&sizes, 1), &latency, 0.0).unwrap();
+        let tools = Tools::new((&sizes, 1), (&latency, 1), 0.0).unwrap();
         let plan =
             Planner::new(tools, &schedule, arrivals, room, 0.003, Policy::Auto.rules()).plan();
         plan.seat.map(|seat| seat.members)

@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 const REVIEWS: usize = 50;
 /// A little of it is kept back, as no two stretches have quite as many answers.
 const ALLOWED: f32 = 0.9;
-/// An answer that a silent server owed counts as this many. At the default share that allows two
+/// An answer that an absent server owed counts as this many. At the default share that allows two
 /// smaller jobs, which free about as much time as it would have taken.
 const FOR_LOST: f32 = 40.0;
 /// Those exemptions are for trouble that passes. Over this many stretches of so many reviews, which is
@@ -34,7 +34,7 @@ struct Tally {
     smaller_jobs: u64,
     /// For any reason.
     rebuilt: u64,
-    /// The answers that silent servers would have given meanwhile.
+    /// The answers that absent servers would have given meanwhile.
     lost: f64,
 }
 
@@ -78,10 +78,10 @@ impl Rebuilt {
         is_allowed
     }
 
-    /// This share of the servers is silent, and smaller jobs can make up for them.
-    pub fn answered(&mut self, is_rebuilt: bool, silent_share: f32) {
+    /// This share of the servers is silent or has just left, and smaller jobs can make up for them.
+    pub fn answered(&mut self, is_rebuilt: bool, absent_share: f32) {
         self.tally.rebuilt += u64::from(is_rebuilt);
-        self.tally.lost += f64::from(silent_share);
+        self.tally.lost += f64::from(absent_share);
         self.tally.answers += 1;
     }
 

@@ -33,13 +33,13 @@ impl Tool<'_> {
 }
 
 impl<'a> Tools<'a> {
-    /// Sizes whose agreement is below `floor` are left out. `None` until queries have been timed.
+    /// On so many lanes. Sizes whose agreement is below `floor` are left out. `None` until queries have been timed.
     pub fn new(
         (sizes, losses_covered): (&[ParitySize], usize),
-        latency: &'a Latency,
+        (latency, lanes): (&'a Latency, u8),
         floor: f32,
     ) -> Option<Self> {
-        let query = latency.curve(Role::Model)?;
+        let query = latency.curve(Role::Model, lanes)?;
         let copy = Tool { role: Role::Model, members: 1, curve: query, agreement: 1.0, cost: 1.0 };
         let sizes = (0..=u8::MAX).map(SizeId).zip(sizes);
         let sizes = sizes.filter(|(_, size)| size.agreement >= floor).filter_map(|(id, size)| {
@@ -47,7 +47,7 @@ impl<'a> Tools<'a> {
             Some(Tool {
                 role,
                 members,
-                curve: latency.curve(role)?,
+                curve: latency.curve(role, lanes)?,
                 agreement,
                 cost: latency.cost(role),
             })

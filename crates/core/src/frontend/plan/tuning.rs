@@ -5,9 +5,9 @@
 
 /// One more inference for every query is worth it if it saves this share of them.
 pub const PRICE_OF_WORK: f32 = 1e-4;
-/// That is for servers that are half busy. For idler ones it falls, down to this share.
+/// [`PRICE_OF_WORK`] is for servers that are half busy. For idler ones it falls, down to this share.
 pub const LEAST_PRICE: f32 = 0.1;
-/// The same for one more heartbeat.
+/// One more heartbeat for every query is worth it if it saves this share of them.
 pub const PRICE_OF_HEARTBEAT: f32 = 1e-5;
 /// On a CPU's cores it costs no more than this many seconds of inference would.
 pub const HEARTBEAT_ON_CORES: f32 = 3e-4;
@@ -15,8 +15,6 @@ pub const HEARTBEAT_ON_CORES: f32 = 3e-4;
 pub const LATENESS_BORNE: f32 = 0.05;
 /// They grow as this power of that, so that a frontend that is short of CPU does only what it must.
 pub const STRAIN_POWER: i32 = 6;
-/// With no smaller job to spare, a query queues this far from its safe start towards even odds.
-pub const MOST_GAMBLED: f32 = 0.7;
 /// Queries that find no room are taken to grow as this power of the load.
 pub const OVERFLOW_POWER: f32 = 10.0;
 /// The moments tried for sending a job: those at which this share of such jobs would be late.
@@ -38,11 +36,11 @@ pub const WRONG_LABEL: f32 = 0.1;
 pub const LEAST_BACKUP_COST: f32 = 0.8;
 /// The chance of a miss that a job of half the size must take away, to run in place of a query's own:
 /// when all of the allowance for that is left, and when none is.
-pub const PRICE_OF_REBUILDING: (f32, f32) = (0.03, 0.09);
-/// It rises as this power of the share of the allowance that is used.
-pub const REBUILDING_POWER: f32 = 3.0;
+pub const PRICE_OF_REBUILDING: (f32, f32) = (0.03, 0.4);
+/// It rises as this power of the share of the allowance that is used, so the last go to the worst odds.
+pub const REBUILDING_POWER: f32 = 5.0;
 /// A job that would have to wait gives up at this chance of being late: in a burst, and in lasting overload.
-pub const HOPELESS: (f32, f32) = (0.25, 0.05);
+pub const HOPELESS: (f32, f32) = (0.5, 0.05);
 
 // The budget.
 

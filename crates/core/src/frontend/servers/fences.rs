@@ -94,7 +94,7 @@ impl Fences {
 pub struct Notices {
     /// The bundles that it was contradicted on, each with its recheck if that has failed.
     pub current: Vec<(Digest, Option<RecheckId>)>,
-    /// The same, for the offer that is coming.
+    /// What `current` becomes with the server's next offer.
     pub next: Vec<(Digest, Option<RecheckId>)>,
     pub fences_sent: Vec<(Digest, RecheckId)>,
     /// The bundles on which it is [disputed](Verdict::Disputed).

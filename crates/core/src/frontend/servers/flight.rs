@@ -15,6 +15,8 @@ pub struct Flight {
     pub extra: bool,
     pub cpu_only: bool,
     pub priority: Priority,
+    /// The lanes that it holds.
+    pub width: u8,
     /// For how long it was expected to queue.
     pub planned_wait: Duration,
     pub sent_at: Time,
@@ -23,6 +25,8 @@ pub struct Flight {
     pub turn: Duration,
     /// When its output stops being of use.
     pub expires: Time,
+    /// When it `expires`, or when its task ended if that was sooner.
+    pub wanted_until: Time,
     /// If its server still holds it then, its input may have hung the model.
     pub hangs_at: Time,
     /// Its server was asked to speak at least this often.
@@ -43,17 +47,24 @@ impl Flight {
             extra: job.extra,
             cpu_only: job.cpu_only,
             priority: job.priority,
+            width: if job.priority.yields() { 1 } else { job.width },
             planned_wait: Duration::ZERO,
             sent_at: job.sent_at,
             bytes: Bytes::default(),
             turn: Duration::ZERO,
             expires,
+            wanted_until: expires,
             hangs_at: expires,
             longest_silence: job.heartbeat.map(|it| it.max(job.quiet)),
             watch: None,
             written_off: false,
             stalled: false,
         }
+    }
+
+    /// The lanes that it holds, and those of them that it would yield.
+    pub fn lanes(&self) -> (usize, usize) {
+        (self.width.into(), if self.priority.yields() { self.width.into() } else { 0 })
     }
 }
 

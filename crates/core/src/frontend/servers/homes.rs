@@ -47,7 +47,7 @@ mod tests {
         };
         for name in ["old", "new"] {
             let link = servers.link_to(&server(name), Time::ZERO).id;
-            servers.serving(link, 1, vec![bundle]);
+            servers.serving(link, 1, vec![bundle], Time::ZERO);
             servers.upkeep(Time::ZERO);
             assert_eq!(used(&servers), [name]);
         }

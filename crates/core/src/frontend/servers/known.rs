@@ -91,6 +91,10 @@ impl Servers {
         self.links.iter().flat_map(Link::hanging).map(|it| it.job)
     }
 
+    pub fn jobs_in_flight(&self) -> FxHashSet<JobId> {
+        self.links.iter().flat_map(Link::flights).map(|it| it.job).collect()
+    }
+
     /// How many a group can spread over. It stays in our zone, if that has a server for its parity.
     pub fn holding_nearby(&self, bundle: Digest) -> usize {
         let near = self.links.iter().filter(|it| it.serves(bundle) && it.remote.is_none()).count();
@@ -124,6 +128,13 @@ impl Servers {
             / links().count().max(1) as f32
     }
 
+    /// The share of the bundle's servers that are silent, or have just died or drained.
+    pub fn absent_share(&self, bundle: Digest, now: Time) -> f32 {
+        let (left, holding) = (self.departures.count(bundle, now), self.holding(bundle));
+        let left = left as f32 / (left + holding).max(1) as f32;
+        left + (1.0 - left) * self.silent_share(bundle)
+    }
+
     pub fn owes_a_heartbeat(&self, id: LinkId, now: Time) -> bool {
         self.link(id).is_some_and(|link| link.owes_a_heartbeat(now))
     }
@@ -154,6 +165,13 @@ impl Servers {
     pub fn is_typical(&self, id: LinkId, bundle: Digest) -> bool {
         self.link(id).is_some_and(|link| !(link.is_suspect() || link.lag.is_gray()))
             || self.healthy(bundle).count() * 2 <= self.holding(bundle)
+    }
+
+    /// A job like this one can have so many lanes there.
+    pub fn note_widest(&mut self, id: LinkId, flight: &Flight, widest: u8) {
+        if let Some(link) = self.link_mut(id).filter(|_| !flight.role.is_parity()) {
+            link.note_widest(flight.bundle, widest);
+        }
     }
 
     /// A query's job `took` so long, less its queueing.

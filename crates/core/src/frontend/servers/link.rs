@@ -14,11 +14,11 @@ use super::remote::Remote;
 use crate::numerics::Numerics;
 use crate::point::{ServerId, ServerInfo};
 use crate::protocol::{JobId, LinkId, Load, Passing, Priority, QUEUED_PER_LANE};
-use crate::{Digest, Time};
+use crate::{Digest, Time, WIDEST};
 
 /// A server's report that is older than this means that it has been too quiet to matter.
 const REPORT_LIFE: Duration = Duration::from_secs(1);
-/// A link is reopened when a job is this far past its deadline. After a partition heals, that
+/// A link is reopened when a job has been of no use for this long. After a partition heals, that
 /// is quicker than waiting for TCP's backed-off retransmission.
 const STUCK_AFTER: Duration = Duration::from_secs(2);
 /// The same, if its server still speaks, and may yet report a hang or answer other jobs.
@@ -69,11 +69,16 @@ pub struct Link {
     /// What its server can run, and those of them that we would send it.
     pub offered: SmallVec<[Digest; 2]>,
     pub bundles: SmallVec<[Digest; 2]>,
+    /// The bundles whose jobs cannot have all of its lanes, and how many they can.
+    narrow: SmallVec<[(Digest, u8); 2]>,
     pub notices: Notices,
     pub lag: Lag,
     /// `None` if it is in our zone.
     pub remote: Option<Remote>,
+    /// In the order in which they were sent.
     flights: Vec<Flight>,
+    /// The lanes that they hold, and how many of those are held by jobs that yield.
+    held: (usize, usize),
     load: Load,
     /// The recent share of its reports in which other frontends had jobs there.
     shared: f32,
@@ -166,10 +171,12 @@ impl Link {
             lanes: 1,
             offered: SmallVec::new(),
             bundles: SmallVec::new(),
+            narrow: SmallVec::new(),
             notices: Notices::default(),
             lag: Lag::default(),
             remote: None,
             flights: Vec::new(),
+            held: (0, 0),
             load: Load::default(),
             shared: 0.0,
             pace: Pace::default(),
@@ -202,6 +209,19 @@ impl Link {
     pub fn take_offer(&mut self, excluded: &FxHashSet<Culprit>) {
         let offered = self.offered.iter().copied();
         self.bundles = offered.filter(|&it| !excluded.contains(&self.culprit(it))).collect();
+    }
+
+    /// The most lanes that a query can have there, as far as we have heard.
+    pub fn widest(&self, bundle: Digest) -> u8 {
+        let heard = self.narrow.iter().find(|it| it.0 == bundle);
+        heard.map_or(self.lanes.min(WIDEST.into()) as u8, |it| it.1)
+    }
+
+    pub fn note_widest(&mut self, bundle: Digest, widest: u8) {
+        if widest != self.widest(bundle) {
+            self.narrow.retain(|it| it.0 != bundle && self.offered.contains(&it.0));
+            self.narrow.push((bundle, widest.clamp(1, WIDEST)));
+        }
     }
 
     /// Whether it would turn one more job away, however patient.
@@ -239,8 +259,17 @@ impl Link {
         let is_quiet = now - self.last_heard > STUCK_AFTER / 2;
         let is_in_use =
             self.load.holds_ours || self.flights.iter().any(|it| now < it.expires + STUCK_AFTER);
-        let limit = if is_quiet || !is_in_use { STUCK_AFTER } else { FORGOTTEN_AFTER };
-        self.flights.iter().any(|job| now >= job.expires + limit)
+        let limit = if is_in_use { FORGOTTEN_AFTER } else { STUCK_AFTER };
+        let due = |job: &Flight| {
+            if is_quiet { job.wanted_until + STUCK_AFTER } else { job.expires + limit }
+        };
+        self.flights.iter().any(|job| now >= due(job))
+    }
+
+    pub fn cancel(&mut self, job: JobId, now: Time) {
+        if let Some(flight) = self.flights.iter_mut().find(|it| it.job == job) {
+            flight.wanted_until = flight.wanted_until.min(now);
+        }
     }
 
     pub fn finished_job(&mut self, promptly: bool) {
@@ -278,7 +307,9 @@ impl Link {
     pub fn launch(&mut self, flight: Flight, pace: Option<Pace>) {
         self.pace = pace.unwrap_or(self.pace);
         let turn = self.pace.turn + self.lag.delay(self.pace.turn);
-        self.count_in_queues(flight.priority, turn, flight.sent_at);
+        self.count_in_queues((flight.priority, flight.width), turn, flight.sent_at);
+        let (all, yielding) = flight.lanes();
+        self.held = (self.held.0 + all, self.held.1 + yielding);
         let (written_off, stalled) = (self.is_suspect(), self.state == State::Silent);
         let later = |it: Watch| Watch { overdue_at: it.overdue_at + self.detour(), ..it };
         self.flights.push(Flight {
@@ -292,8 +323,12 @@ impl Link {
     }
 
     /// For a job that no report has counted yet.
-    fn count_in_queues(&mut self, priority: Priority, turn: Duration, now: Time) {
-        let add = if self.runs_batches() { Queue::add_to_batch } else { Queue::add_to_lane };
+    fn count_in_queues(&mut self, (priority, width): (Priority, u8), turn: Duration, now: Time) {
+        let (runs_batches, lanes) = (self.runs_batches(), self.lanes);
+        let add = |queue: &mut Queue| match runs_batches {
+            true => queue.add_to_batch(lanes, turn, now),
+            false => queue.add_to_lanes((width, lanes), turn, now),
+        };
         let (is_on_cores, [patient, background]) = (self.is_on_cores(), &mut self.yielding);
         for (queue, of) in [
             (&mut self.queue, Priority::LIVE),
@@ -301,19 +336,21 @@ impl Link {
             (background, Priority::BACKGROUND),
         ] {
             if !(is_on_cores && priority.yields_to(of)) {
-                add(queue, self.lanes, turn, now);
+                add(queue);
             }
         }
     }
 
     pub fn land(&mut self, job: JobId) -> Option<Flight> {
         let flight = self.flights.remove(self.flights.iter().position(|it| it.job == job)?);
+        let (all, yielding) = flight.lanes();
+        self.held = (self.held.0 - all, self.held.1 - yielding);
         self.set_alarm();
         Some(flight)
     }
 
     pub fn lose_flights(&mut self) -> Vec<Flight> {
-        self.alarm = None;
+        (self.alarm, self.held) = (None, (0, 0));
         std::mem::take(&mut self.flights)
     }
 
@@ -328,9 +365,9 @@ impl Link {
                 (queue(opening), load.yielding.unwrap_or([opening; 2]).map(queue));
             // These crossed the report on their way.
             for at in 0..self.flights.len() {
-                let Flight { sent_at, priority, turn, .. } = self.flights[at];
+                let Flight { sent_at, priority, width, turn, .. } = self.flights[at];
                 if !opening.is_batch && now - sent_at < round_trip {
-                    self.count_in_queues(priority, turn, now);
+                    self.count_in_queues((priority, width), turn, now);
                 }
             }
         }
@@ -381,9 +418,10 @@ impl Link {
         self.flights.iter().filter(move |it| speaks && self.last_heard >= it.hangs_at)
     }
 
-    /// How many of our jobs a query would have to wait for.
+    /// The lanes of those of our jobs that a query would have to wait for.
     pub fn own_jobs(&self) -> usize {
-        self.flights.iter().filter(|it| !self.can_stop(it)).count()
+        let (all, yielding) = self.held;
+        if self.is_on_cores() { all - yielding } else { all }
     }
 
     fn can_stop(&self, flight: &Flight) -> bool {
@@ -451,10 +489,10 @@ impl Link {
 
     /// Whether it will soon speak anyway, and so owe one more job no heartbeat of its own.
     fn speaks_soon(&self, turn: Duration, now: Time) -> bool {
-        self.flights.iter().any(|flight| {
+        let soon = now + self.pace.round_trip;
+        self.flights.iter().rev().take_while(|it| it.sent_at + turn >= soon).any(|flight| {
             let Some(watch) = flight.watch.filter(|it| !it.quiet.is_zero()) else { return false };
             let at = self.heartbeat_due(flight, watch).min(flight.sent_at + turn);
-            let soon = now + self.pace.round_trip;
             (soon..soon + watch.heartbeat).contains(&at)
         })
     }
@@ -586,7 +624,7 @@ impl Link {
     }
 
     /// How long one more job would queue, or `None` if we have lost track of its batches.
-    pub fn wait(&self, turn: Duration, now: Time) -> Option<Duration> {
+    pub fn wait(&self, width: u8, turn: Duration, now: Time) -> Option<Duration> {
         if self.runs_batches() {
             // Some batch ends every turn, so a longer silence means that this one is not ending.
             let owed =
@@ -597,8 +635,8 @@ impl Link {
             let opens = self.queue.at(self.lanes, turn, now).opens();
             return (now <= opens + turn / 10).then(|| opens - now);
         }
-        let excess = self.fullness(turn, now) + 1.0 / f32::from(self.lanes) - 1.0;
-        if self.has_free_lane() || self.load.opening.is_none() && excess < 1e-3 {
+        let excess = self.fullness(turn, now) + f32::from(width) / f32::from(self.lanes) - 1.0;
+        if self.free_lanes() >= width.into() || self.load.opening.is_none() && excess < 1e-3 {
             return Some(Duration::ZERO);
         }
         if self.load.opening.is_none() {

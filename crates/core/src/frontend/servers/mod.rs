@@ -1,5 +1,6 @@
 //! The servers that this frontend talks to: which they are, how they are, and what they hold for us.
 
+mod departures;
 mod exclusion;
 mod fences;
 mod flight;
@@ -16,6 +17,7 @@ mod zones;
 use std::sync::Arc;
 use std::time::Duration;
 
+use departures::Departures;
 pub use exclusion::Witness;
 pub use fences::{Accused, Culprit, FailedRecheck, FencedServer, Fences, Verdict};
 pub use flight::{Flight, Watch};
@@ -23,6 +25,7 @@ pub use known::{Capacity, Usage};
 pub use link::{Disconnect, Health, Place};
 use link::{Link, State};
 pub use queue::Pace;
+use queue::Reports;
 use rand::Rng;
 pub use ring::Ring;
 use ring::Subset;
@@ -73,6 +76,7 @@ pub struct Servers {
     /// See [`Servers::exclude`].
     excluded: FxHashSet<Culprit>,
     sought: Vec<ServerId>,
+    departures: Departures,
     peak_flights: f32,
     /// Whether it is short of servers, and has more to try.
     is_searching: bool,
@@ -84,8 +88,7 @@ pub struct Servers {
     /// Within our zone, and to others.
     pub jobs_sent: [u64; 2],
     suspicions: u64,
-    /// The recent share of reports in which other frontends had jobs.
-    shared: f32,
+    recent: Reports,
     stall_risk: f32,
     false_alarms: f32,
 }
@@ -179,6 +182,7 @@ impl Servers {
     pub fn link_down(&mut self, id: LinkId, now: Time) -> Vec<Flight> {
         let Some(index) = self.index.remove(&id) else { return Vec::new() };
         let link = &mut self.links[index];
+        self.departures.note(link, &[], now);
         let wait = retry_after(link.failures);
         self.last_link += 1;
         link.id = LinkId(self.last_link);
@@ -191,14 +195,14 @@ impl Servers {
     }
 
     fn size_needed(&mut self) -> usize {
-        self.peak_flights = (self.peak_flights * PEAK_DECAY).max(self.jobs() as f32);
+        self.peak_flights = (self.peak_flights * PEAK_DECAY).max(self.lanes_in_use() as f32);
         let lanes = self.links.iter().map(|link| link.lanes).max().unwrap_or(1);
         (self.peak_flights / OWN_SHARE / f32::from(lanes)) as usize
     }
 
-    /// How many are in flight.
-    pub fn jobs(&self) -> usize {
-        self.links.iter().map(|link| link.flights().len()).sum()
+    /// The lanes that our jobs hold or wait for.
+    fn lanes_in_use(&self) -> usize {
+        self.links.iter().flat_map(Link::flights).map(|it| usize::from(it.width)).sum()
     }
 
     /// Marks the first servers that it is dealt as wanted, with one more for each that is out or gray.
@@ -275,7 +279,7 @@ impl Servers {
 impl Servers {
     pub fn route(&self, needs: &Needs, rng: &mut impl Rng, now: Time) -> Option<Route> {
         let spills = self.spill(needs.bundle).is_some_and(|it| rng.random::<f32>() < it);
-        routing::route(&self.links, needs, (spills, self.shared), rng, now)
+        routing::route(&self.links, needs, (spills, self.recent), rng, now)
     }
 
     pub fn launch(&mut self, id: LinkId, flight: Flight, pace: Option<Pace>) {
@@ -288,6 +292,11 @@ impl Servers {
     pub fn flight(&self, id: LinkId, job: JobId) -> Option<(Place, &Flight)> {
         let link = self.link(id)?;
         Some((link.place(), link.flight(job)?))
+    }
+
+    /// Nobody waits for the job any more.
+    pub fn cancel(&mut self, id: LinkId, job: JobId, now: Time) {
+        self.link_mut(id).into_iter().for_each(|link| link.cancel(job, now));
     }
 
     /// The server has ended the job.
@@ -303,13 +312,14 @@ impl Servers {
 
     /// Notes any message. Returns false if its link has since been closed.
     pub fn heard(&mut self, id: LinkId, load: Load, now: Time) -> bool {
-        self.shared += (f32::from(load.others > 0) - self.shared) / 64.0;
+        self.recent.note(load);
         self.link_mut(id).map(|link| link.heard(load, now)).is_some()
     }
 
     /// Notes what a server can run.
-    pub fn serving(&mut self, id: LinkId, lanes: u16, bundles: Vec<Digest>) {
+    pub fn serving(&mut self, id: LinkId, lanes: u16, bundles: Vec<Digest>, now: Time) {
         let Some(link) = self.index.get(&id).map(|&at| &mut self.links[at]) else { return };
+        self.departures.note(link, &bundles, now);
         (link.state, link.lanes, link.offered) = (State::Up, lanes.max(1), bundles.into());
         self.has_met_backends |= link.has_backend();
         link.notices.take_offer();

@@ -3,13 +3,33 @@
 use std::time::Duration;
 
 use crate::Time;
-use crate::protocol::Opening;
+use crate::protocol::{Load, Opening};
 
 /// How quickly a server's queue moves, and how old our news of it is.
 #[derive(Clone, Copy, Default)]
 pub struct Pace {
     pub turn: Duration,
     pub round_trip: Duration,
+}
+
+/// What servers have lately reported, on average.
+#[derive(Clone, Copy, Default)]
+pub struct Reports {
+    /// The share of them in which other frontends had jobs.
+    pub shared: f32,
+    /// For a query, but for queues that it could pass.
+    pub wait: Duration,
+}
+
+impl Reports {
+    const WINDOW: u32 = 64;
+
+    pub fn note(&mut self, load: Load) {
+        self.shared += (f32::from(load.others > 0) - self.shared) / Self::WINDOW as f32;
+        let wait =
+            load.opening.filter(|_| load.passing.is_none()).map_or(Duration::ZERO, |it| it.wait);
+        self.wait = self.wait - self.wait / Self::WINDOW + wait / Self::WINDOW;
+    }
 }
 
 /// When one more job would start, and how many could start with it.
@@ -38,10 +58,10 @@ impl Queue {
     }
 
     /// On a server whose lanes work apart, one comes free every so often.
-    pub fn add_to_lane(&mut self, lanes: u16, turn: Duration, now: Time) {
-        self.room = self.room.saturating_sub(1);
-        if self.room == 0 {
-            self.opens = self.opens.max(now) + turn / lanes.into();
+    pub fn add_to_lanes(&mut self, (width, lanes): (u8, u16), turn: Duration, now: Time) {
+        self.room = self.room.saturating_sub(width.into());
+        if let missing @ 1.. = u32::from(width).saturating_sub(self.room.into()) {
+            self.opens = self.opens.max(now) + turn * missing / lanes.into();
         }
     }
 

@@ -5,6 +5,8 @@ use std::time::Duration;
 use rand::Rng;
 
 use super::link::{Link, Place};
+use super::queue::Reports;
+use crate::frontend::plan::Width;
 use crate::point::ServerId;
 use crate::protocol::{LinkId, Priority};
 use crate::{Digest, Time, WASTEFUL_TURNS};
@@ -18,6 +20,8 @@ const UNKNOWN_WAIT: f32 = 0.3;
 const ENOUGH_CHOICE: usize = 64;
 /// A job that has been to this many servers takes the best of any zone.
 const ZONE_TRIES: usize = 4;
+/// Until then it stays in its zone for a queue of this many safe waits (journal 4000).
+const WAIT_AT_HOME: f32 = 1.5;
 
 /// What a job needs of a server.
 #[derive(Clone, Copy)]
@@ -25,6 +29,7 @@ pub struct Needs<'a> {
     pub bundle: Digest,
     /// What one lane's worth of jobs ahead in a queue is taken to cost.
     pub turn: Duration,
+    pub width: Width,
     /// The longest queue that costs the job nothing.
     pub safe_wait: Duration,
     /// Where its copies and the rest of its group run. One fault should not take two of them.
@@ -53,6 +58,7 @@ impl Needs<'_> {
         Self {
             bundle,
             turn,
+            width: Width::default(),
             safe_wait: Duration::ZERO,
             apart_from: &[],
             tried: &[],
@@ -87,9 +93,11 @@ pub struct Route {
     pub place: Place,
     /// How long the job is expected to queue there.
     pub wait: Duration,
-    /// The same for a smaller job, which goes ahead of the queries and so gets the next lane.
+    /// What it would be likely to find at another server, which other frontends fill unseen.
+    pub wait_elsewhere: Duration,
+    /// The `wait` of a smaller job, which goes ahead of the queries and so gets the next lane.
     pub wait_if_first: Duration,
-    /// Whether that is for the next batch, and so no sign that the server is full.
+    /// Whether the wait is for the next batch, and so no sign that the server is full.
     pub is_batch: bool,
     /// Whether it goes ahead of patient jobs, which may be all that keeps the server busy.
     pub passes: bool,
@@ -97,12 +105,16 @@ pub struct Route {
     /// Whether its queue is short enough to join now.
     pub is_open: bool,
     pub may_queue: bool,
+    /// Whether the server has several lanes, and may have none free.
+    pub is_nearly_full: bool,
     /// Whether it would stop a job that has run for many times as long as itself.
     pub is_wasteful: bool,
     /// How much longer than usual the job will take there.
     pub lag: Duration,
     /// The part of that which is not its distance. Such a server's times vary by about as much.
     pub gray_lag: Duration,
+    /// The most lanes that it can have there.
+    pub widest: u8,
 }
 
 /// Lower is better, and each field outranks those below it.
@@ -120,13 +132,11 @@ struct Cost {
 }
 
 impl Cost {
-    fn is_safe(&self) -> bool {
-        !(self.suspect || self.leaving || self.too_full)
-    }
-
     /// Whether no other server could be better, but by being a little emptier.
     fn is_flawless(&self) -> bool {
-        self.is_safe() && !self.closed && self.rack_mates == 0 && self.delay.is_zero()
+        !(self.suspect || self.leaving || self.too_full || self.closed)
+            && self.rack_mates == 0
+            && self.delay.is_zero()
     }
 }
 
@@ -135,13 +145,13 @@ impl Cost {
 pub fn route(
     links: &[Link],
     needs: &Needs,
-    (spills, shared): (bool, f32),
+    (spills, recent): (bool, Reports),
     rng: &mut impl Rng,
     now: Time,
 ) -> Option<Route> {
     let first = if links.len() > ENOUGH_CHOICE { rng.random_range(0..links.len()) } else { 0 };
     let links = links[first..].iter().chain(&links[..first]);
-    let mut cost = |link: &Link| rate(link, needs, shared, rng, now);
+    let mut cost = |link: &Link| rate(link, needs, recent, rng, now);
     let mut best_of = |is_remote: bool| {
         let mut rated = (links.clone())
             .filter(|link| link.remote.is_some() == is_remote)
@@ -159,26 +169,39 @@ pub fn route(
         Some(best)
     };
     let best = best_of(spills);
-    let will_do =
-        best.as_ref().is_some_and(|it| it.0.is_safe() && !(it.0.closed && needs.may_leave_zone))
-            && needs.tries < ZONE_TRIES;
+    let will_do = |(cost, route): &(Cost, Route)| {
+        let is_bearable =
+            !spills && route.wait + route.lag <= needs.safe_wait.mul_f32(WAIT_AT_HOME);
+        !(cost.suspect || cost.leaving || cost.closed && needs.may_leave_zone)
+            && (!cost.too_full || is_bearable)
+    };
+    let will_do = best.as_ref().is_some_and(will_do) && needs.tries < ZONE_TRIES;
     let other = if will_do { None } else { best_of(!spills) };
     Some(best.into_iter().chain(other).reduce(|a, b| if b.0 < a.0 { b } else { a })?.1)
 }
 
-fn rate(link: &Link, needs: &Needs, shared: f32, rng: &mut impl Rng, now: Time) -> (Cost, Route) {
+fn rate(
+    link: &Link,
+    needs: &Needs,
+    recent: Reports,
+    rng: &mut impl Rng,
+    now: Time,
+) -> (Cost, Route) {
     let Needs { turn, priority, depth, safe_wait, blind, .. } = *needs;
     let unless_blind = |time: Duration| if blind { Duration::ZERO } else { time };
+    let widest = link.widest(needs.bundle);
+    let width = needs.width.lanes.min(widest);
     let known = match priority {
         _ if blind => Some(Duration::ZERO),
         it if it.yields() => Some(link.wait_to_yield(it, turn, now)),
-        _ => link.wait(turn, now),
+        _ => link.wait(width, turn, now),
     };
     let may_pass = !priority.yields() && known.is_none_or(|it| !it.is_zero());
     let passing = may_pass.then(|| link.wait_if_passing(safe_wait)).flatten();
     let passing = passing.filter(|&wait| known.is_none_or(|it| wait < it));
     let known = passing.or(known);
-    let (wait, lag) = (known.unwrap_or_default(), unless_blind(link.lag_for(turn)));
+    let lag = unless_blind(link.lag_for(turn) + needs.width.loss(turn, widest));
+    let wait = known.unwrap_or_default();
     let lost = (wait + lag).saturating_sub(allowance(link));
     let has_room = !needs.needs_a_lane || link.flights().len() < link.lanes.into();
     let is_open = depth.is_none_or(|depth| wait <= depth && has_room);
@@ -189,7 +212,9 @@ fn rate(link: &Link, needs: &Needs, shared: f32, rng: &mut impl Rng, now: Time) 
     // A job that is in danger spares no other.
     let counted = if too_full && would_stop { Duration::ZERO } else { toll };
     let mut delay = known.map_or(turn.mul_f32(UNKNOWN_WAIT), |wait| wait + counted) + lag;
-    if let Some(most) = depth.map(|_| link.uncertainty(turn, shared)).filter(|it| !it.is_zero()) {
+    if let Some(most) =
+        depth.map(|_| link.uncertainty(turn, recent.shared)).filter(|it| !it.is_zero())
+    {
         // Chance leans to servers that are in use, and never stops a job. It leans only a little to
         // those with lanes to spare, or all frontends would race for the same ones.
         let leaning = f32::from(link.is_spare) / 2.0 + f32::from(would_stop);
@@ -206,18 +231,21 @@ fn rate(link: &Link, needs: &Needs, shared: f32, rng: &mut impl Rng, now: Time) 
         delay,
         load: fullness + handicap + rng.random::<f32>() * link.noise(),
     };
-    let gap = turn / link.lanes.into();
+    let gap = turn * width.into() / link.lanes.into();
     let route = Route {
         place: link.place(),
         wait,
+        wait_elsewhere: recent.wait.mul_f32(recent.shared) * link.is_on_cores().into(),
         wait_if_first: Duration::from_nanos((wait.as_nanos() % gap.as_nanos().max(1)) as u64),
         passes: passing.is_some(),
         is_suspect: link.is_suspect(),
         is_open,
         may_queue: !link.surely_has_a_lane(),
+        is_nearly_full: !link.surely_has_a_lane() && link.lanes > 1,
         is_wasteful: would_stop && toll > WASTEFUL_TURNS * turn,
         lag,
         gray_lag: link.lag.delay(turn),
+        widest,
         is_batch: link.runs_batches(),
     };
     (cost, route)

@@ -8,42 +8,33 @@ use std::time::Duration;
 
 use rand::Rng;
 
-use super::Tasks;
-use super::task::{Order, Setback, Task, Ticket, WaitingFor, Why};
-use super::timers::Timer;
-use crate::backoff::retry_after;
+use super::task::{BacklogEntry, Precedence, Reason, Setback, Task, WaitingFor};
+use super::{MOST_STEPS, Tasks};
 use crate::frontend::api::Refusal;
 use crate::frontend::plan::Schedule;
-use crate::frontend::servers::Flight;
-use crate::protocol::{DropReason, JobId, LinkId, Priority, QUEUED_PER_LANE};
-use crate::{Code, Role, Time};
+use crate::protocol::{JobId, QUEUED_PER_LANE};
+use crate::{Code, Time};
 
 /// A job joins a queue of this length, however near its server is and however long it could wait.
 const LEAST_DEPTH: Duration = Duration::from_millis(1);
-/// It joins none longer than this, unless the round trip is. That is about the default deadline's slack.
+/// A job joins no longer queue, unless the round trip is longer. This is about the default deadline's slack.
 const MOST_DEPTH: Duration = Duration::from_millis(40);
-/// After so many refusals a query asks no server twice, and a job that yields waits before each try.
-pub const MOST_COLLISIONS: usize = 6;
-/// A query yields on any lane only while it has time for this many of its jobs.
-const JOBS_TO_SPARE: u32 = 3;
-/// A tenant with a shorter head start than this is nearly as large as the largest.
-const FLOODS_BELOW_TURNS: u32 = 2;
 
 impl<C: Code, T> Tasks<C, T> {
-    /// The longest queue that the task joins, if it can wait here for a shorter one. The policies that
-    /// are only for comparison cannot, and nor can redundant work, which is of use only at once.
-    pub(super) fn depth(&self, id: JobId, why: Why, now: Time) -> Option<Duration> {
-        let Task { code, role, priority, schedule, head_start, order, .. } = &self.table[&id];
+    /// The longest queue at a server that the task may join. `None` if it never waits in the backlog:
+    /// redundant work is of use only at once, and the policies that are for comparison have no backlog.
+    pub(super) fn depth(&self, id: JobId, why: Reason, now: Time) -> Option<Duration> {
+        let Task { code, role, priority, schedule, head_start, precedence, .. } = &self.table[&id];
         let budget = &self.cx.versions.get(code.digest())?.budget;
         let lead = schedule.timing.round_trip.max(LEAST_DEPTH);
         let (slack, left) = (schedule.slack.min(MOST_DEPTH), schedule.safe_start - now);
         let is_flooded = || self.fairness.is_overloaded(now) && budget.stays_saturated();
         let depth = match why {
-            _ if why == Why::Precaution || role.is_parity() => return None,
+            _ if why == Reason::Hedge || role.is_parity() => return None,
             // Frontends that heard the same report would otherwise all send at the same moment.
-            _ if priority.yields() => lead.mul_f32(1.0 + 2.0 * self.backlog.luck),
+            _ if priority.yields() => lead.mul_f32(1.0 + 2.0 * self.backlog.jitter),
             _ if !self.rules.is_budgeted() => return None,
-            _ if *order == Order::First => slack,
+            _ if *precedence == Precedence::Boosted => slack,
             // A new frontend must get some jobs through a flood, or it would never time them.
             _ if !schedule.timing.measured && !schedule.is_patient(now) => MOST_DEPTH,
             // One that came with time to spare leaves the queues to others until that has run out.
@@ -51,8 +42,9 @@ impl<C: Code, T> Tasks<C, T> {
                 left / 4 * (left <= MOST_DEPTH).into()
             }
             // With a head start, it joins queues that a flood at any frontend does not.
+            // Without jitter, the frontend that reckons with a little more slack would take every lane.
             _ if self.fairness.is_contended(now) || !head_start.is_zero() => {
-                slack.min(slack / 5 + *head_start)
+                slack.min(slack.mul_f32(0.15 + 0.1 * self.backlog.jitter) + *head_start)
             }
             _ if is_flooded() => slack / 2,
             // Servers' queues keep all frontends' queries in order, which backlogs cannot. To wait here
@@ -64,70 +56,11 @@ impl<C: Code, T> Tasks<C, T> {
         Some(depth.max(lead) + schedule.timing.turn * budget.runs_batches().into())
     }
 
-    /// Has a new query yield, if its job would hold a lane for longer than another model's can wait.
-    pub(super) fn make_way(&mut self, id: JobId, now: Time) {
-        let task = self.table.get_mut(&id).expect("it has just been added");
-        let Schedule { timing, slack, expires, .. } = task.schedule;
-        let version = self.cx.versions.get_or_add(&task.code);
-        if task.priority.yields() {
-            return;
-        }
-        if task.priority == Priority::LIVE {
-            version.note_slack(slack, now);
-        }
-        // One run is enough to show that a model is slow.
-        let Some(takes) =
-            timing.measured.then_some(timing.median).or_else(|| version.latency.median_run())
-        else {
-            return;
-        };
-        let until =
-            expires - JOBS_TO_SPARE * if timing.measured { timing.nearly_all } else { takes };
-        let makes_way = (now < until || slack >= (JOBS_TO_SPARE - 1) * takes)
-            && version.spares_cores(self.rules)
-            && self.cx.versions.would_hold_up_another(
-                (task.code.digest(), takes),
-                &self.cx.servers,
-                now,
-            );
-        if !makes_way {
-            return;
-        }
-        let goes_first =
-            std::mem::take(&mut self.cx.versions.get_or_add(&task.code).is_owed_a_turn);
-        task.order = if goes_first { Order::First } else { Order::MakesWay };
-        if !goes_first && now < until {
-            let own = std::mem::replace(&mut task.priority, Priority::PATIENT);
-            self.timers.set(until, Timer::Hurry(id, own));
-        }
-    }
-
-    /// On the last lane, a query that makes way yields however little time it has left. Otherwise a few
-    /// that come together would shut the other model out. Other tenants' jobs pass a flood's at servers.
-    pub(super) fn priority_of_job(&self, id: JobId, link: LinkId, now: Time) -> Priority {
-        let task @ Task { code, priority, head_start, schedule, .. } = &self.table[&id];
-        let yields = task.makes_way() && self.cx.servers.may_be_the_last_lane(link, code.digest());
-        let floods = task.order == Order::ByDeadline
-            && *head_start < FLOODS_BELOW_TURNS * schedule.timing.turn
-            && self.fairness.is_contended(now);
-        let lower =
-            Some(Priority(priority.0.saturating_add(1))).filter(|it| floods && !it.yields());
-        if yields { Priority::PATIENT } else { lower.unwrap_or(*priority) }
-    }
-
-    pub(super) fn hurry(&mut self, id: JobId, priority: Priority, now: Time) {
-        let Some(task) = self.table.get_mut(&id) else { return };
-        (task.priority, task.collisions) = (priority, 0);
-        if task.awaits_a_lane() {
-            self.try_to_start(id, now);
-        }
-    }
-
-    /// It is looked at again after every event, and at `wake_at`.
+    /// The task is looked at again after every event, and at `wake_at`.
     pub(super) fn join_backlog(
         &mut self,
         id: JobId,
-        why: Why,
+        why: Reason,
         wake_at: Option<Time>,
         now: Time,
     ) -> Result<(), Refusal> {
@@ -145,16 +78,16 @@ impl<C: Code, T> Tasks<C, T> {
             }
         }
         self.backlog.wake_at = self.backlog.wake_at.into_iter().chain(wake_at).min();
-        task.suffer(Setback::Queued);
-        task.waiting_for = WaitingFor::Lane(Ticket { why, queue });
+        task.note_setback(Setback::Queued);
+        task.waiting_for = WaitingFor::Lane(BacklogEntry { why, queue });
         self.backlog.queues.entry(queue).or_default().insert((task.due(), id));
         Ok(())
     }
 
     /// Returns why the task needed a job, if it was there.
-    pub(super) fn leave_backlog(&mut self, id: JobId) -> Option<Why> {
+    pub(super) fn leave_backlog(&mut self, id: JobId) -> Option<Reason> {
         let task = self.table.get_mut(&id)?;
-        let WaitingFor::Lane(Ticket { why, queue }) = task.waiting_for else { return None };
+        let WaitingFor::Lane(BacklogEntry { why, queue }) = task.waiting_for else { return None };
         task.waiting_for = WaitingFor::Nothing;
         let jobs = self.backlog.queues.get_mut(&queue)?;
         jobs.remove(&(task.due(), id));
@@ -164,50 +97,9 @@ impl<C: Code, T> Tasks<C, T> {
         Some(why)
     }
 
-    /// A server has had no room for the task, which says nothing of its next opening. Returns whether
-    /// it may be asked again.
-    pub(super) fn forgive(&mut self, id: JobId, link: LinkId) -> bool {
-        let task =
-            self.table.get_mut(&id).filter(|it| it.tried.contains(&link) && it.role == Role::Model);
-        let Some(task) =
-            task.filter(|it| self.rules.is_budgeted() && it.collisions < MOST_COLLISIONS)
-        else {
-            return false;
-        };
-        task.tried.retain(|tried| *tried != link);
-        task.collisions += 1;
-        true
-    }
-
-    /// A job that yields has been turned away, or stopped for a query. Returns whether its task must
-    /// wait before it asks again.
-    pub(super) fn back_off(
-        &mut self,
-        link: LinkId,
-        flight: &Flight,
-        why: DropReason,
-        now: Time,
-    ) -> bool {
-        let task = self.table.get_mut(&flight.job).expect("its job has just been dropped");
-        task.tried.retain(|tried| *tried != link);
-        // It takes a query to stop a job, so stops cannot come faster than those do.
-        if why == DropReason::Cancelled {
-            task.collisions = 0;
-            return false;
-        }
-        task.collisions += 1;
-        let must_wait = task.collisions >= MOST_COLLISIONS;
-        if must_wait {
-            task.must_retry = true;
-            task.retry_at = now + retry_after((task.collisions - MOST_COLLISIONS) as u32);
-            self.timers.set(task.retry_at, Timer::Retry(flight.job));
-        }
-        must_wait
-    }
-
-    /// To follow every event, so that no job waits while it could be sent.
+    /// Call this after every event, so that no job waits while it could be sent.
     pub fn dispatch_backlog(&mut self, now: Time) {
-        loop {
+        for _ in 0..MOST_STEPS {
             self.backlog.wake_at = None;
             if self.backlog.is_empty()
                 || !self.backlog.first().into_iter().any(|(.., id)| self.try_to_start(id, now))
@@ -215,10 +107,11 @@ impl<C: Code, T> Tasks<C, T> {
                 return;
             }
         }
+        self.backlog.wake_at = Some(now);
     }
 
     /// A task that began before its version was timed goes by what is known now.
-    fn revise_guess(&mut self, id: JobId) {
+    fn refresh_schedule(&mut self, id: JobId) {
         let Task { code, role, schedule, .. } = self.table.get_mut(&id).expect("it is waiting");
         if !schedule.timing.measured {
             let Schedule { began, expires, .. } = *schedule;
@@ -228,13 +121,13 @@ impl<C: Code, T> Tasks<C, T> {
     }
 
     /// Returns whether the task has left the backlog.
-    fn try_to_start(&mut self, id: JobId, now: Time) -> bool {
-        let WaitingFor::Lane(Ticket { why, .. }) = self.table[&id].waiting_for else {
+    pub(super) fn try_to_start(&mut self, id: JobId, now: Time) -> bool {
+        let WaitingFor::Lane(BacklogEntry { why, .. }) = self.table[&id].waiting_for else {
             unreachable!("it is in the backlog")
         };
-        self.revise_guess(id);
+        self.refresh_schedule(id);
         match self.next_job(id, why, now) {
-            Ok(()) if why == Why::Begun => self.plan_cover(id, now),
+            Ok(()) if why == Reason::First => self.plan_cover(id, now),
             Ok(()) => {}
             Err(refusal) => {
                 self.retry_later(id, now);
@@ -243,7 +136,7 @@ impl<C: Code, T> Tasks<C, T> {
         }
         let has_left = self.table.get(&id).is_none_or(|task| !task.awaits_a_lane());
         if has_left {
-            self.backlog.luck = self.cx.rng.random();
+            self.backlog.jitter = self.cx.rng.random();
         }
         has_left
     }

@@ -1,7 +1,7 @@
 //! While servers differ and nobody knows which is right, an answer takes two that agree.
 
 use super::Tasks;
-use crate::frontend::servers::{Culprit, Flight};
+use crate::frontend::servers::{Culprit, Flight, Witness};
 use crate::protocol::{JobId, LinkId};
 use crate::{Code, Role};
 
@@ -33,11 +33,14 @@ impl<C: Code, T> Tasks<C, T> {
         is_confirmed
     }
 
-    /// One that had no room for the task may be the only one left.
+    /// Lets the task ask the servers that had no room for it again, since no other may be left. So it
+    /// may one that is no longer disputed, whose earlier output may be from before a reload mended it.
     pub(super) fn forget_full_servers(&mut self, id: JobId) {
         let Some(task) = self.table.get_mut(&id) else { return };
+        let (sides, bundle) = (&self.checks.rechecks.sides, task.code.digest());
+        let is_disputed = |it: &Witness| sides.is_disputed(Culprit { server: it.server, bundle });
         task.tried.retain(|&mut tried| {
-            task.unconfirmed.iter().any(|it| it.0.link == tried)
+            task.unconfirmed.iter().any(|(it, _)| it.link == tried && is_disputed(it))
                 || task.failed_on.contains(&tried)
                 || self.cx.servers.flight(tried, id).is_some()
         });

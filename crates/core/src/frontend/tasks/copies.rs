@@ -8,16 +8,18 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use rustc_hash::FxHashSet;
+
 use super::Tasks;
-use super::queues::Queries;
-use super::task::{CopyKey, Task, Why};
+use super::queues::{Copies, Queries};
+use super::task::{CopyKey, Reason, Task};
 use crate::frontend::plan::Schedule;
 use crate::frontend::quarantine::Limit;
 use crate::frontend::servers::Place;
 use crate::protocol::{JobId, LinkId};
 use crate::{Code, Role, Time};
 
-/// In overload every job may be late, and each of these is hashed.
+/// No more hanging jobs than this are looked at, since each is hashed and in overload all may be late.
 const MOST_HANGING: usize = 16;
 
 impl<C: Code, T> Tasks<C, T> {
@@ -66,8 +68,9 @@ impl<C: Code, T> Tasks<C, T> {
         self.copies.by_input.insert(key, queries);
     }
 
-    /// A seat counts as one. A silent server's jobs count as none, and a slow one's as one, so that no
-    /// single server can hold up an input. A query whose input has since run counts no more.
+    /// How many jobs an input has under way. A seat counts as one. A silent server's jobs count as none,
+    /// and a slow one's as one, so that no single server can hold up an input. A query whose input has
+    /// since run no longer counts.
     fn jobs_with(&self, key: CopyKey, heeds_expiry: impl Fn(Time) -> bool) -> usize {
         let counts = |it: &Task<C, T>| !it.is_harmless && heeds_expiry(it.schedule.expires);
         let (mut jobs, mut slow) = (0, BTreeSet::<LinkId>::new());
@@ -89,7 +92,7 @@ impl<C: Code, T> Tasks<C, T> {
     }
 
     /// For a task that was [refused](Self::claim_a_job) a job.
-    pub(super) fn wait_for_copy(&mut self, id: JobId, why: Why) {
+    pub(super) fn wait_for_copy(&mut self, id: JobId, why: Reason) {
         let key = self.table[&id].copy_key.expect("it has copies");
         self.copies.by_input.entry(key).or_default().waiting.insert(id, why);
     }
@@ -100,7 +103,7 @@ impl<C: Code, T> Tasks<C, T> {
     }
 
     /// Returns why the task needed a job, if it was waiting.
-    pub(super) fn stop_waiting_for_copy(&mut self, id: JobId) -> Option<Why> {
+    pub(super) fn stop_waiting_for_copy(&mut self, id: JobId) -> Option<Reason> {
         self.copies.by_input.get_mut(&self.table.get(&id)?.copy_key?)?.waiting.remove(&id)
     }
 
@@ -142,8 +145,8 @@ impl<C: Code, T> Tasks<C, T> {
             && self.limit_of(id, now) < Limit::Quarantined
     }
 
-    /// In any request of its tenant. Each query of a model that draws random numbers is owed a draw of
-    /// its own, and so has none.
+    /// The queries with the task's input, in any request of its tenant. There are none for a model
+    /// that draws random numbers, since each query is owed a draw of its own.
     fn copies_of(&self, task: &Task<C, T>) -> impl Iterator<Item = &Queries> {
         let input = task.fingerprint.get().filter(|_| task.role == Role::Model);
         input.filter(|_| !task.code.is_random(Role::Model)).into_iter().flat_map(|&input| {
@@ -159,7 +162,7 @@ impl<C: Code, T> Tasks<C, T> {
         others.flat_map(|&it| self.flights_of_any(it)).map(|(place, _)| place)
     }
 
-    /// To follow every event. It sends or refuses the queries that need wait no longer.
+    /// Call this after every event. It sends or refuses the queries that need wait no longer.
     pub fn dispatch_copies(&mut self, now: Time) {
         while let Some(key) = self.copies.changed.pop() {
             let first = |it: &Self| {
@@ -180,8 +183,9 @@ impl<C: Code, T> Tasks<C, T> {
         }
     }
 
-    /// Tells the quarantine of the jobs that hang, and has every waiting query looked at again.
-    pub(super) fn review_copies(&mut self, now: Time) {
+    /// Tells the quarantine of the jobs that hang, forgets the inputs that have neither queries nor jobs
+    /// `in_flight`, and has every waiting query looked at again.
+    pub(super) fn review_copies(&mut self, in_flight: &FxHashSet<JobId>, now: Time) {
         self.copies.forget_old_answers(now);
         let is_open = |&id: &JobId| self.any_task(id).is_some_and(|it| !it.is_harmless);
         let is_a_query = |&id: &JobId| self.any_task(id).is_some_and(|it| it.role == Role::Model);
@@ -207,6 +211,10 @@ impl<C: Code, T> Tasks<C, T> {
             }
         }
         self.quarantine.set_hanging(hanging);
-        self.copies.changed.extend(self.copies.by_input.keys());
+        let Copies { by_input, changed, .. } = &mut self.copies;
+        by_input.retain(|&key, it| {
+            changed.extend((!it.waiting.is_empty()).then_some(key));
+            !it.unanswered.is_empty() || it.sent.iter().any(|id| in_flight.contains(id))
+        });
     }
 }

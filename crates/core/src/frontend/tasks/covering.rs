@@ -5,7 +5,7 @@ use std::time::Duration;
 use smallvec::SmallVec;
 
 use super::Tasks;
-use super::task::{Cover, Task, Why};
+use super::task::{Cover, Reason, Task};
 use super::timers::Timer;
 use crate::frontend::api::Refusal;
 use crate::frontend::groups::{Group, GroupId};
@@ -14,7 +14,7 @@ use crate::frontend::servers::Place;
 use crate::protocol::JobId;
 use crate::{Code, Role, SizeId, Time};
 
-/// Each member counts one of them among its own, so no input reaches more than four servers in all.
+/// Each member counts one of a parity query's servers among its own, so no input reaches more than four servers in all.
 const SERVERS_FOR_PARITY: usize = 2;
 /// A group that must be full waits for more members for this long after its last one's deadline.
 const DESERTED_AFTER: Duration = Duration::from_secs(2);
@@ -33,8 +33,9 @@ impl<C: Code, T> Tasks<C, T> {
 
     /// Carries out the plan of a query that is still unanswered.
     pub(super) fn cover(&mut self, id: JobId, now: Time) {
-        let is_bare = |it: &&Task<C, T>| matches!(it.cover, Cover::None) && it.client.is_some();
-        let Some(task) = self.table.get(&id).filter(is_bare) else { return };
+        let is_uncovered =
+            |it: &&Task<C, T>| matches!(it.cover, Cover::None) && it.client.is_some();
+        let Some(task) = self.table.get(&id).filter(is_uncovered) else { return };
         let can_spend = self.cx.versions.get_or_add(&task.code).budget.can_spend();
         match task.plan.seat {
             Some(seat) => self.join_group(id, seat, can_spend, now),
@@ -52,11 +53,11 @@ impl<C: Code, T> Tasks<C, T> {
         if let Some((_, until)) = arriving {
             self.timers.set(until, Timer::Spare(id));
         } else if task.role.is_parity() {
-            if self.next_job(id, Why::Begun, now).is_err() {
+            if self.next_job(id, Reason::First, now).is_err() {
                 self.give_up_if_hopeless(id, Refusal::Overloaded, now);
             }
-        } else if self.counted_on(id) < 2 {
-            _ = self.next_job(id, Why::Precaution, now);
+        } else if self.healthy_jobs(id) < 2 {
+            _ = self.next_job(id, Reason::Hedge, now);
         }
     }
 
@@ -167,7 +168,7 @@ impl<C: Code, T> Tasks<C, T> {
         }
     }
 
-    /// To follow every event, so that nothing is rebuilt from a contradicted server's output.
+    /// Call this after every event, so that nothing is rebuilt from a contradicted server's output.
     pub fn spoil_doubted_groups(&mut self, now: Time) {
         let doubted = self.checks.rechecks.doubted.drain(..);
         for member in Vec::from_iter(doubted.flat_map(|bundle| self.groups.spoil(bundle))) {
@@ -189,8 +190,10 @@ impl<C: Code, T> Tasks<C, T> {
         let mut kept_back = SmallVec::from_iter(members().flat_map(|it| it.kept_back.clone()));
         kept_back.dedup();
         let priority = members().map(|task| task.priority).min().unwrap_or_default();
+        let lanes = most_patient.schedule.timing.width.lanes;
         let version = self.cx.versions.get_or_add(&code);
-        let schedule = Schedule::new(version.latency.timing(role, expires - now), now, expires);
+        let schedule =
+            Schedule::new(version.latency.timing_on(lanes, role, expires - now), now, expires);
         version.budget.spend(version.latency.cost(role));
         self.stats.count_group(group.members().len());
 

@@ -1,35 +1,42 @@
 //! A query's life.
 //!
-//! 1. It is admitted here, becomes a [`task`], and gets its [plan](super::plan).
+//! 1. It is admitted here, becomes a [`task`], and gets its [plan](super::plan) and its [priority](priorities).
 //! 2. Each of its jobs is [placed](placing) and [sent](sending) by one rule: the most faithful job that can still be in
 //!    time, on the server where that can start soonest. It waits in the [backlog] until some
-//!    server's queue is short. Many [copies] of one input wait for the first.
+//!    server's queue is short and the [network](pacing) has room. Many [copies] of one input wait for the first.
 //! 3. If it is still unanswered at the time planned, it gets a second job, or a seat in a
 //!    [group](covering), whose parity query is a task too.
-//! 4. We [hear](hearing) of each job's end, or of its server's silence, and send another if need be.
-//! 5. It [ends](ending) with its exact output, with a reconstruction once that is overdue, or else
-//!    with a refusal. A reconstruction is [checked](super::checks) afterwards.
+//! 4. Each job ends with an output, in a server's [update](updates), or with a [failure](failures), which may be
+//!    [blamed](blame) on its input. After a failure the task is [retried](retrying).
+//! 5. It [ends](ending) with its exact output, with a [reconstruction](rebuilding) once that is overdue, or else
+//!    with a refusal.
+//!
+//! [`Tasks`] holds all the state, and each of those modules adds the methods for one step.
 
 mod backlog;
+mod blame;
 mod confirming;
 mod copies;
 mod covering;
 mod ending;
-mod hearing;
+mod failures;
 mod pacing;
 mod placing;
+mod priorities;
 mod queues;
+mod rebuilding;
+mod retrying;
 mod sending;
 mod task;
 mod timers;
-mod undecodable;
+mod updates;
 
 use std::cell::OnceCell;
 use std::time::Duration;
 
 use queues::{Backlog, Copies};
 use rustc_hash::FxHashMap;
-use task::{Client, Task, Why};
+use task::{Client, Reason, Task};
 use timers::{Timer, Timers};
 
 use super::api::{Action, Query, Refusal};
@@ -51,6 +58,9 @@ use crate::{Code, Role, Time};
 const BETWEEN_ROWS: Duration = Duration::from_millis(1);
 /// Servers whose links we have closed for their silence stay in the fleet for about this much longer.
 const MAY_WAKE_WITHIN: Duration = Duration::from_secs(8);
+/// No loop over tasks takes more steps in one event. The rest is due at once, in the next tick. So the
+/// driver can see to its clients in between, though hundreds of jobs must move.
+const MOST_STEPS: usize = 16;
 
 pub struct Tasks<C: Code, T> {
     pub config: Config,
@@ -58,12 +68,12 @@ pub struct Tasks<C: Code, T> {
     pub checks: Checks<C>,
     pub quarantine: Quarantine,
     pub stats: Stats,
-    /// We may have servers again by then: our right to them [renewed](super::Event::AwaitingRenewal),
-    /// or our links to those that are paused.
+    /// When we may have servers again, because our right to them is
+    /// [renewed](super::Event::AwaitingRenewal) or because paused ones wake.
     pub renewal_due: Time,
     rules: Rules,
     table: FxHashMap<JobId, Task<C, T>>,
-    /// Those that have ended before their jobs, which may yet be reported as crashed.
+    /// Tasks that have ended before their jobs, which may yet be reported as crashed.
     ended: FxHashMap<JobId, Task<C, T>>,
     groups: Groups<C>,
     backlog: Backlog,
@@ -159,9 +169,9 @@ impl<C: Code, T> Tasks<C, T> {
             ..Task::new(code, Role::Model, input, schedule, plan)
         });
 
-        self.make_way(id, now);
+        self.defer_if_slow(id, now);
 
-        match self.next_job(id, Why::Begun, now) {
+        match self.next_job(id, Reason::First, now) {
             Ok(()) => self.plan_cover(id, now),
             Err(_) if self.may_await_renewal(id, now) => self.await_renewal(id, now),
             Err(refusal) => self.refuse(id, refusal, now),
@@ -181,7 +191,7 @@ impl<C: Code, T> Tasks<C, T> {
         tried.filter_map(move |&link| self.cx.servers.flight(link, id))
     }
 
-    /// It may have ended before its jobs.
+    /// Also finds a task that has ended before its jobs.
     fn any_task(&self, id: JobId) -> Option<&Task<C, T>> {
         self.table.get(&id).or_else(|| self.ended.get(&id))
     }
@@ -196,7 +206,7 @@ impl<C: Code, T> Tasks<C, T> {
     }
 
     /// How many of the task's jobs show no sign of trouble.
-    fn counted_on(&self, id: JobId) -> usize {
+    fn healthy_jobs(&self, id: JobId) -> usize {
         self.flights_of(id).filter(|(_, flight)| !flight.written_off).count()
     }
 
@@ -242,27 +252,38 @@ impl<C: Code, T> Tasks<C, T> {
             self.pauses.note_tick(now - due);
         }
         // All at once, so that no job is moved to a server that is about to be written off too.
-        for (job, is_silent) in self.cx.servers.check_alarms(now) {
-            self.job_in_trouble(job, is_silent, now);
+        for (step, (job, is_silent)) in self.cx.servers.check_alarms(now).into_iter().enumerate() {
+            self.trouble_at_step(step, job, is_silent, now);
         }
-        while let Some((_, timer)) = self.timers.first().filter(|&(at, _)| at <= now) {
+        for _ in 0..MOST_STEPS {
+            self.skip_stale_timers();
+            let Some((_, timer)) = self.timers.first().filter(|&(at, _)| at <= now) else { break };
             self.timers.remove_first();
             match timer {
                 Timer::Seal(group) => self.seal(group, now),
                 Timer::Cover(id) => self.cover(id, now),
                 Timer::Spare(id) => self.send_spare(id, now),
-                Timer::Release(id) => self.release(id, now),
-                Timer::Hurry(id, priority) => self.hurry(id, priority, now),
+                Timer::Rebuild(id) => self.rebuild_if_due(id, now),
+                Timer::RestorePriority(id, priority) => self.restore_priority(id, priority, now),
                 Timer::Retry(id) => self.retry(id, now),
+                Timer::Trouble(id, is_stalled) => self.job_in_trouble(id, is_stalled, now),
                 Timer::Discard(group) => self.groups.discard_if_deserted(group),
                 Timer::Expire(id) => {
-                    self.release(id, now);
+                    self.rebuild_if_due(id, now);
                     self.refuse(id, Refusal::Deadline, now);
                 }
             }
         }
         if now >= self.cx.servers.next_upkeep() {
             self.upkeep(now);
+        }
+    }
+
+    /// For one of many jobs that are in trouble. Beyond [`MOST_STEPS`] it waits for the next tick.
+    fn trouble_at_step(&mut self, step: usize, id: JobId, is_stalled: bool, now: Time) {
+        match step {
+            ..MOST_STEPS => self.job_in_trouble(id, is_stalled, now),
+            _ => self.timers.set(now, Timer::Trouble(id, is_stalled)),
         }
     }
 
@@ -285,10 +306,9 @@ impl<C: Code, T> Tasks<C, T> {
         let unwanted = self.cx.servers.drop_unwanted().into_iter();
         self.cx.actions.extend(unwanted.map(|link| Action::Disconnect(link, Disconnect::Unneeded)));
 
-        self.ended.retain(|&id, task| {
-            task.tried.iter().any(|&link| self.cx.servers.flight(link, id).is_some())
-        });
-        self.review_copies(now);
+        let in_flight = self.cx.servers.jobs_in_flight();
+        self.ended.retain(|id, _| in_flight.contains(id));
+        self.review_copies(&in_flight, now);
         self.quarantine.review(now);
         self.cx.cpu_only.review(now);
         self.checks.spot.review(&self.cx);
@@ -305,9 +325,10 @@ impl<C: Code, T> Tasks<C, T> {
                 }
                 Timer::Cover(id)
                 | Timer::Spare(id)
-                | Timer::Release(id)
-                | Timer::Hurry(id, _)
+                | Timer::Rebuild(id)
+                | Timer::RestorePriority(id, _)
                 | Timer::Retry(id)
+                | Timer::Trouble(id, _)
                 | Timer::Expire(id) => self.table.contains_key(&id),
             };
             if is_live {

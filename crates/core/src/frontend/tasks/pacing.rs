@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::Tasks;
-use super::task::{Task, Why};
+use super::task::{Reason, Task};
 use crate::frontend::api::Refusal;
 use crate::frontend::congestion::Trip;
 use crate::frontend::plan::Schedule;
@@ -24,7 +24,7 @@ impl<C: Code, T> Tasks<C, T> {
     pub(super) fn wait_for_network(
         &mut self,
         id: JobId,
-        why: Why,
+        why: Reason,
         can_wait: bool,
         now: Time,
     ) -> Result<Option<Time>, Refusal> {
@@ -35,7 +35,7 @@ impl<C: Code, T> Tasks<C, T> {
         {
             return Ok(None);
         }
-        if why == Why::Precaution || role.is_parity() {
+        if why == Reason::Hedge || role.is_parity() {
             return Err(Refusal::Overloaded);
         }
         let Some(room_at) = network.room_at(now) else { return Ok(None) };

@@ -3,22 +3,23 @@
 use std::time::Duration;
 
 use super::Tasks;
-use super::backlog::MOST_COLLISIONS;
-use super::task::{Setback, Task, Why};
+use super::task::{MOST_REJECTIONS, Reason, Setback, Task};
 use crate::frontend::api::Refusal;
-use crate::frontend::plan::{Schedule, Use};
+use crate::frontend::plan::{LateChoice, Schedule, Use};
 use crate::frontend::servers::{Needs, Route};
 use crate::frontend::versions::Version;
 use crate::protocol::{JobId, Priority};
 use crate::{Code, Role, Time};
 
-/// A task goes to no more servers than this, however many turn it away.
+/// A task goes to no more servers than this, however many reject it.
 const MOST_TRIES: usize = 10;
-/// The last of those are kept for a query that has nothing else running, and may go to a smaller job.
+/// This many of a task's last tries are kept for a query that has nothing else running, and may go to a smaller job.
 const TRIES_KEPT: usize = 2;
 /// In lasting overload another query is always waiting, so one is shed that would spend more than this
-/// share of its slack before it starts. The jobs that do run are then seldom late or turned away.
+/// share of its slack before it starts. The jobs that do run are then seldom late or rejected.
 const SHED_AFTER: f32 = 0.66;
+/// Patience grows with the queues up to this share of a risky wait. Beyond that it would keep them growing.
+const USUAL_WAIT_BORNE: f32 = 0.4;
 
 /// One job, as far as it differs from its task.
 pub(super) struct Attempt {
@@ -36,7 +37,7 @@ impl<C: Code, T> Tasks<C, T> {
     pub(super) fn place(
         &mut self,
         id: JobId,
-        why: Why,
+        why: Reason,
         has_waited: bool,
         now: Time,
     ) -> Result<Option<(Route, Attempt)>, Refusal> {
@@ -44,12 +45,19 @@ impl<C: Code, T> Tasks<C, T> {
         if let Some(at) = self.wait_for_network(id, why, depth.is_some(), now)? {
             return self.join_backlog(id, why, Some(at), now).map(|()| None);
         }
-        let route = self.route(id, why, depth, now)?;
+        let mut route = self.route(id, why, depth, now);
+        // It was quick to leave those that were full, since it counted on servers that have gone.
+        let Task { code, servers_then, .. } = &self.table[&id];
+        if route.is_err() && self.cx.servers.holding(code.digest()) < *servers_then {
+            self.forget_full_servers(id);
+            route = self.route(id, why, depth, now);
+        }
+        let route = route?;
         let attempt = self.best_job(id, &route, now);
-        let Task { role, schedule, priority, collisions, .. } = &self.table[&id];
+        let Task { role, schedule, priority, rejections, .. } = &self.table[&id];
         if attempt.is_hopeless && (has_waited || !attempt.wait.is_zero()) {
             // A server that keeps a lane from background work gives it to a job that cannot wait.
-            let may_ask = (*priority, *role, *collisions) == (Priority::BACKGROUND, Role::Model, 0)
+            let may_ask = (*priority, *role, *rejections) == (Priority::BACKGROUND, Role::Model, 0)
                 && !attempt.wait.is_zero();
             return if may_ask { Ok(Some((route, attempt))) } else { Err(Refusal::Overloaded) };
         }
@@ -80,7 +88,7 @@ impl<C: Code, T> Tasks<C, T> {
         let task @ Task { schedule, .. } = &self.table[&id];
         let version = self.cx.versions.get(task.code.digest()).expect("its task keeps it");
         let Schedule { began, slack, expires, timing, .. } = *schedule;
-        let (has_other, used) = (self.counted_on(id) > 0, version.rebuilt_used(task.tenant));
+        let (has_other, used) = (self.healthy_jobs(id) > 0, version.rebuilt_used(task.tenant));
         // A deadline that is too short for the model is no want of room. Where idle lanes cost nothing,
         // the plan sees to that.
         let is_only_hurried = slack.is_zero()
@@ -100,19 +108,21 @@ impl<C: Code, T> Tasks<C, T> {
         let must_shrink = may_shrink && task.tries() + TRIES_KEPT >= MOST_TRIES;
         let left = if must_shrink { Duration::ZERO } else { expires - start };
         // Patient work saturates servers too, but gets nobody refused.
-        let is_picky = version.budget.stays_saturated()
+        let is_overloaded = version.budget.stays_saturated()
             && self.fairness.is_overloaded(now)
             && !task.had_trouble()
             && !route.passes;
-        let (role, is_unlikely) = match version.late_choice(left) {
-            Some(choice) if task.role == Role::Model => choice.job(smaller, is_picky),
+        let (role, is_unlikely) = match version.late_choice(left, timing.width.lanes) {
+            Some(choice) if task.role == Role::Model => choice.job(smaller, is_overloaded),
             // Parity is no gamble worth a place in a long queue.
             Some(_) => (task.role, true),
             None => (task.role, start >= schedule.last_start),
         };
         // A tenant with a head start is not the one that floods.
-        let is_shed =
-            is_picky && timing.measured && task.head_start.is_zero() && !schedule.is_patient(began);
+        let is_shed = is_overloaded
+            && timing.measured
+            && task.head_start.is_zero()
+            && !schedule.is_patient(began);
         // Even a query that had too little time from the start waits a moment for its chance. And to
         // wait for the batch that is running is no gamble on a queue.
         let patience = match task.role {
@@ -124,14 +134,17 @@ impl<C: Code, T> Tasks<C, T> {
             patience.max((expires - began) / 8).max(timing.turn.min(slack) * route.is_batch.into());
         let is_hopeless = (is_unlikely || is_shed && role == task.role) && start > began + patience;
         if role != task.role {
-            let schedule = Schedule::new(version.latency.timing(role, expires - now), now, expires);
+            let timing = version.latency.timing_on(timing.width.lanes, role, expires - now);
+            let schedule = Schedule::new(timing, now, expires);
             let (wait, start_by) = (route.wait_if_first, schedule.last_start);
             return Attempt { role, schedule, wait, start_by, is_hopeless };
         }
         // It gives up its place in a queue while there is still time for a smaller job.
-        let shrinks_at = Some(schedule.shrinks_at(used)).filter(|&at| {
-            route.may_queue && may_shrink && !has_other && at > start + timing.round_trip
-        });
+        let needed =
+            || version.latency.needed_from_start(LateChoice::price(used), timing.width.lanes);
+        let shrinks_at = (route.may_queue && may_shrink && !has_other)
+            .then(|| expires - (needed() + route.lag))
+            .filter(|&at| at > start + timing.round_trip);
         let start_by = shrinks_at.unwrap_or(schedule.last_start);
         Attempt { role, schedule: *schedule, wait: route.wait, start_by, is_hopeless }
     }
@@ -153,18 +166,21 @@ impl<C: Code, T> Tasks<C, T> {
             && task.role == Role::Model
             && self.rules.is_budgeted()
             && timing.measured
-            && tries <= MOST_COLLISIONS;
+            && tries <= MOST_REJECTIONS;
         if priority.yields() || can_wait {
             return wait + 2 * timing.round_trip;
         }
-        let safe =
-            ((expires - timing.nearly_all) - (now + route.lag)).max(wait + timing.round_trip);
+        // A queue that is no longer than the others is not worth sending the photo again.
+        let wait =
+            wait.max(route.wait_elsewhere.min(schedule.risky_wait(now).mul_f32(USUAL_WAIT_BORNE)));
+        let safe = ((expires - timing.nearly_all) - (now + route.lag))
+            .max(wait + timing.round_trip * 3 / 2);
         let gamble = safe.max(schedule.risky_wait(now));
         let asked = task.tried.len() + 1 + task.kept_back.len();
-        if tries >= MOST_TRIES || asked >= self.cx.servers.holding(task.code.digest()) {
+        if tries >= MOST_TRIES || asked >= task.servers_then {
             return gamble;
         }
-        // Each server that turns it away makes a free lane elsewhere less likely.
+        // Each server that rejects it makes a free lane elsewhere less likely.
         (wait + schedule.patience() * (tries as u32 + 1) / 2).min(if route.is_batch {
             gamble
         } else {
@@ -173,7 +189,7 @@ impl<C: Code, T> Tasks<C, T> {
     }
 
     /// Whether the model is too slow for the task, and no more answers may be rebuilt for that.
-    pub(super) fn is_past_rebuilding(&self, id: JobId) -> bool {
+    pub(super) fn is_rebuild_budget_spent(&self, id: JobId) -> bool {
         let Task { code, tenant, schedule: Schedule { began, timing, expires, .. }, .. } =
             &self.table[&id];
         let is_spent = |it: &Version<C>| it.rebuilt_used(*tenant) > 1.0;
@@ -204,17 +220,17 @@ impl<C: Code, T> Tasks<C, T> {
     fn route(
         &mut self,
         id: JobId,
-        why: Why,
+        why: Reason,
         depth: Option<Duration>,
         now: Time,
     ) -> Result<Route, Refusal> {
         let task = &self.table[&id];
-        if task.tries() + if self.counted_on(id) > 0 { TRIES_KEPT } else { 0 } >= MOST_TRIES {
+        if task.tries() + if self.healthy_jobs(id) > 0 { TRIES_KEPT } else { 0 } >= MOST_TRIES {
             return Err(Refusal::Overloaded);
         }
         let (bundle, schedule) = (task.code.digest(), &task.schedule);
         let joins_now =
-            why == Why::Begun && task.plan.seat.is_some_and(|it| it.join_after.is_zero());
+            why == Reason::First && task.plan.seat.is_some_and(|it| it.join_after.is_zero());
         let filling = (joins_now && task.may_rebuild)
             .then(|| self.groups.filling(bundle, task.tenant))
             .flatten();
@@ -223,11 +239,12 @@ impl<C: Code, T> Tasks<C, T> {
             None => self.flights_of(id).map(|(place, _)| place).collect(),
         };
         apart_from.extend(self.places_of_copies(id));
-        // Queries that make way would only stop each other, so they claim no more than background work's.
-        let is_modest = task.makes_way() && !task.had_trouble();
+        // Deferred queries would only stop each other, so they claim no more than background work's.
+        let claims_little = task.is_deferred() && !task.had_trouble();
         let anywhere = Needs {
             bundle,
             turn: schedule.timing.turn,
+            width: schedule.timing.width,
             safe_wait: if schedule.is_patient(schedule.began) {
                 (schedule.safe_start - now) / 2
             } else {
@@ -237,7 +254,11 @@ impl<C: Code, T> Tasks<C, T> {
             tried: &task.tried,
             tries: task.tries(),
             kept_back: &task.kept_back,
-            priority: if is_modest { task.priority.max(Priority::PATIENT) } else { task.priority },
+            priority: if claims_little {
+                task.priority.max(Priority::PATIENT)
+            } else {
+                task.priority
+            },
             depth,
             most_delay: ((schedule.expires - schedule.timing.median) - now) / 2,
             may_leave_zone: now >= schedule.began + schedule.safe_wait(),
@@ -259,7 +280,7 @@ impl<C: Code, T> Tasks<C, T> {
         let route = apart
             .filter(is_good)
             .or_else(|| self.cx.servers.route(&anywhere, &mut self.cx.rng, now));
-        route.ok_or(if why != Why::Trouble && self.cx.servers.holding(bundle) > 0 {
+        route.ok_or(if why != Reason::Trouble && self.cx.servers.holding(bundle) > 0 {
             Refusal::Overloaded
         } else {
             Refusal::Unavailable

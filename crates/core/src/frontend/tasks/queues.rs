@@ -6,7 +6,7 @@ use std::time::Duration;
 use rustc_hash::FxHashSet;
 use smallvec::SmallVec;
 
-use super::task::{CopyKey, QueueId, Why};
+use super::task::{CopyKey, QueueId, Reason};
 use crate::frontend::api::Tenant;
 use crate::protocol::{JobId, Priority};
 use crate::{Fingerprint, Time};
@@ -18,12 +18,12 @@ const TRUSTED_FOR: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub struct Backlog {
-    /// By when each is due. None is empty.
+    /// Each is sorted by when its tasks are due, and is removed once it is empty.
     pub queues: BTreeMap<QueueId, BTreeSet<(Time, JobId)>>,
     /// When some server's queue will be short enough for one of them.
     pub wake_at: Option<Time>,
-    /// From 0 to 1, and drawn afresh whenever one leaves.
-    pub luck: f32,
+    /// From 0 to 1, and drawn afresh whenever a task leaves. It keeps frontends from sending in step.
+    pub jitter: f32,
 }
 
 impl Backlog {
@@ -44,9 +44,9 @@ impl Backlog {
 #[derive(Default)]
 pub struct Copies {
     pub by_input: BTreeMap<CopyKey, Queries>,
-    /// Those whose waiting queries may be able to leave.
+    /// The inputs whose waiting queries may be able to leave.
     pub changed: Vec<CopyKey>,
-    /// The newer and the older. Each tenant has its own, or its timing would show what others have sent.
+    /// Inputs lately answered, in a newer and an older set. Each tenant has its own, or its timing would show what others have sent.
     pub answered: [FxHashSet<(Tenant, Fingerprint)>; 2],
     newer_since: Time,
 }
@@ -56,7 +56,7 @@ pub struct Queries {
     pub sent: SmallVec<[JobId; 2]>,
     /// All that have asked for a job and not yet ended, and those of them that were told to wait.
     pub unanswered: BTreeSet<JobId>,
-    pub waiting: BTreeMap<JobId, Why>,
+    pub waiting: BTreeMap<JobId, Reason>,
 }
 
 impl Copies {

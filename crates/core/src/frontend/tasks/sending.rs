@@ -6,7 +6,7 @@ use smallvec::SmallVec;
 
 use super::Tasks;
 use super::placing::Attempt;
-use super::task::{Cover, Setback, Task, WaitingFor, Why};
+use super::task::{Cover, Reason, Setback, Task, WaitingFor};
 use crate::frontend::api::Refusal;
 use crate::frontend::context::SLOWEST_HEARTBEAT;
 use crate::frontend::plan::Schedule;
@@ -22,10 +22,10 @@ const HANGS_AFTER: Duration = Duration::from_millis(300);
 
 impl<C: Code, T> Tasks<C, T> {
     /// Sends one more job for the task, has it wait for a lane, or says why there is none.
-    pub(super) fn next_job(&mut self, id: JobId, why: Why, now: Time) -> Result<(), Refusal> {
+    pub(super) fn next_job(&mut self, id: JobId, why: Reason, now: Time) -> Result<(), Refusal> {
         let waited_for = self.leave_backlog(id);
         let why = match waited_for.or_else(|| self.stop_waiting_for_copy(id)) {
-            Some(waited_for) if why == Why::Precaution => waited_for,
+            Some(waited_for) if why == Reason::Hedge => waited_for,
             _ => why,
         };
         let task = self.table.get(&id).filter(|it| now < it.schedule.expires);
@@ -35,7 +35,7 @@ impl<C: Code, T> Tasks<C, T> {
             return Err(Refusal::Unavailable);
         }
         if !self.claim_a_job(id, now) {
-            if why == Why::Precaution {
+            if why == Reason::Hedge {
                 return Err(Refusal::Unavailable);
             }
             self.wait_for_copy(id, why);
@@ -48,12 +48,13 @@ impl<C: Code, T> Tasks<C, T> {
             return Err(Refusal::Deadline);
         }
         let is_useless =
-            why == Why::Precaution && attempt.role.is_parity() && self.is_past_rebuilding(id);
-        let is_spare = why == Why::Precaution || self.table[&id].role.is_parity();
+            why == Reason::Hedge && attempt.role.is_parity() && self.is_rebuild_budget_spent(id);
+        let is_spare = why == Reason::Hedge || self.table[&id].role.is_parity();
         let is_wasteful = is_spare && route.is_wasteful && self.rules.is_thrifty();
-        // On cores, a backup that queued would make other queries need one too.
-        let is_in_the_way = why == Why::Precaution
-            && !attempt.wait.is_zero()
+        // On cores, a backup that queued would make other queries need one too. So would a whole copy
+        // that took the last of a server's lanes.
+        let is_in_the_way = why == Reason::Hedge
+            && (!attempt.wait.is_zero() || route.is_nearly_full && attempt.role == Role::Model)
             && self.cx.versions.get_or_add(&self.table[&id].code).spares_cores(self.rules);
         if is_in_the_way || is_useless || is_wasteful {
             return Err(Refusal::Overloaded);
@@ -67,7 +68,7 @@ impl<C: Code, T> Tasks<C, T> {
         Ok(())
     }
 
-    /// A parity query has none, since its members' were heeded as they came.
+    /// How the quarantine limits the task. A parity query has no limit, since its members' were heeded.
     pub(super) fn limit_of(&self, id: JobId, now: Time) -> Limit {
         let query = Some(&self.table[&id]).filter(|it| it.role == Role::Model);
         query.map_or(Limit::None, |it| self.quarantine.limit(|| it.fingerprint(), now))
@@ -84,6 +85,8 @@ impl<C: Code, T> Tasks<C, T> {
     fn send(&mut self, id: JobId, route: Route, attempt: Attempt, now: Time) {
         let Attempt { role, schedule, wait, start_by, .. } = attempt;
         let Schedule { mut timing, expires, .. } = schedule;
+        let task = self.table.get_mut(&id).expect("it has been placed");
+        task.servers_then = self.cx.servers.holding(task.code.digest());
         let task = &self.table[&id];
         // A job that we have written off still takes up a lane, so its replacement is extra work.
         let extra = task.role.is_parity() || self.flights_of(id).any(|(_, flight)| !flight.extra);
@@ -91,26 +94,29 @@ impl<C: Code, T> Tasks<C, T> {
         let patience = self.patience(id, (priority, &route), &attempt, now);
         // There is no hurry to give up on one that has time to spare.
         let leeway = patience.max(schedule.patience() * schedule.is_patient(now).into());
-        let overdue_at = now + schedule.overdue_after(leeway) + 2 * route.gray_lag;
+        let overdue_at = now
+            + schedule.overdue_after(leeway)
+            + 2 * route.gray_lag
+            + timing.width.loss(timing.overdue, route.widest);
         // With no idea of the queues, a query is as well off in this one as in any other.
         let takes_any_queue = self.rules.is_blind || !schedule.timing.measured && !extra;
         let patience = if takes_any_queue { start_by - now } else { patience };
 
-        let is_alone = self.counted_on(id) == 0;
+        let is_alone = self.healthy_jobs(id) == 0;
         let cpu_only = self.is_cpu_only(id, now);
         let task = self.table.get_mut(&id).expect("it was just there");
         task.tried.push(route.place.link);
         task.servers_left -= 1;
-        (task.must_retry, task.waiting_for) = (false, WaitingFor::Nothing);
+        (task.retry.is_forced, task.waiting_for) = (false, WaitingFor::Nothing);
         if !route.is_batch && !route.wait.is_zero() {
-            task.suffer(Setback::Queued);
+            task.note_setback(Setback::Queued);
         }
         let mut input = task.input.clone();
         if let (Role::Model, Role::Parity(size)) = (task.role, role) {
             input = task.code.encode(size, &[input]);
             if is_alone && task.setback < Setback::CrowdedOut {
                 self.cx.versions.get_or_add(&task.code).tenants.stream(task.tenant).rebuilt.spend();
-                task.suffer(Setback::CrowdedOut);
+                task.note_setback(Setback::CrowdedOut);
             }
             if let Cover::None = task.cover {
                 task.cover = Cover::Alone;
@@ -137,6 +143,8 @@ impl<C: Code, T> Tasks<C, T> {
             sent_at: now,
             start_by,
             patience,
+            width: timing.width.lanes.min(route.widest),
+            borrows_at: Some(expires - timing.short_of_time()),
             extra,
             cpu_only,
             priority,
@@ -166,29 +174,32 @@ impl<C: Code, T> Tasks<C, T> {
         );
     }
 
-    fn pay_for(&mut self, id: JobId, why: Why, role: Role) -> Result<(), Refusal> {
+    fn pay_for(&mut self, id: JobId, why: Reason, role: Role) -> Result<(), Refusal> {
         // A job that takes the place of one that has ended adds nothing to the servers' load.
         let is_free = self.flights_of(id).next().is_none();
         let version = self.cx.versions.get_or_add(&self.table[&id].code);
         let is_copy = u64::from(role == Role::Model);
         match why {
-            Why::Begun => {}
-            Why::Precaution => {
+            Reason::First => {}
+            Reason::Hedge => {
                 version.pay_for_precaution(role);
                 self.stats.copies += is_copy;
             }
-            Why::TurnedAway => self.stats.reroutes += 1,
-            Why::Trouble if is_free || version.budget.spend_resend() => {
+            Reason::Rejected => self.stats.reroutes += 1,
+            Reason::Trouble if is_free || version.budget.spend_resend() => {
                 self.stats.resends += is_copy
             }
-            Why::Trouble => return Err(Refusal::Unavailable),
+            Reason::Trouble => return Err(Refusal::Unavailable),
         }
         Ok(())
     }
 
     /// Cancels what is left of a task's jobs.
-    pub(super) fn cancel(&mut self, id: JobId) {
+    pub(super) fn cancel(&mut self, id: JobId, now: Time) {
         let links: SmallVec<[LinkId; 2]> = self.flights_of(id).map(|(at, _)| at.link).collect();
-        links.into_iter().for_each(|link| self.cx.send(link, ToServer::Cancel(id)));
+        for link in links {
+            self.cx.servers.cancel(link, id, now);
+            self.cx.send(link, ToServer::Cancel(id));
+        }
     }
 }

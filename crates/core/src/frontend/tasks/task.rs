@@ -14,64 +14,85 @@ use crate::point::ServerId;
 use crate::protocol::{Keep, LinkId, Priority, Tag};
 use crate::{Code, Digest, Fingerprint, Role, Time};
 
+/// After this many rejections a query asks no server twice, and a job that yields waits before each try.
+pub const MOST_REJECTIONS: usize = 6;
+
 /// A query's prediction, or a group's parity. Its jobs share its id, as no server holds two.
 pub struct Task<C: Code, T> {
+    // What is wanted, and by whom.
     pub code: Arc<C>,
     pub role: Role,
     pub input: C::Input,
     pub fingerprint: OnceCell<Fingerprint>,
     /// The queries that a parity query was made of.
     pub members: Vec<C::Input>,
-    pub schedule: Schedule,
-    pub plan: Plan,
-    pub priority: Priority,
-    pub order: Order,
-    /// In the backlog: see [`fairness`](crate::frontend::fairness).
-    pub head_start: Duration,
-    /// Whose input it is.
     pub tenant: Tenant,
     /// The request that it is a row of: see [`Query::batch`](crate::frontend::Query::batch).
     pub request: Option<u64>,
+    /// `None` for a parity query, and once its client has gone.
+    pub client: Option<Client<T>>,
+
+    // When it runs.
+    pub schedule: Schedule,
+    pub priority: Priority,
+    pub precedence: Precedence,
+    /// How much earlier it is due in the backlog: see [`fairness`](crate::frontend::fairness).
+    pub head_start: Duration,
+    pub waiting_for: WaitingFor,
+    pub retry: Retry,
+
+    // What protects it.
+    pub plan: Plan,
+    pub cover: Cover,
     /// Whether its client takes a reconstruction, and it may still have one.
     pub may_rebuild: bool,
-    pub cover: Cover,
-    /// The servers that it may not use, so that its request cannot crash every backend.
-    pub kept_back: SmallVec<[ServerId; 1]>,
     /// Set while it shares its jobs with its [copies](super::copies).
     pub copy_key: Option<CopyKey>,
+
+    // Where it may run.
     /// Where its jobs have been sent.
     pub tried: SmallVec<[LinkId; 2]>,
-    /// How many more servers may take it. One that turns it away has not.
+    /// The servers that it may not use, so that its request cannot crash every backend.
+    pub kept_back: SmallVec<[ServerId; 1]>,
+    /// How many more servers may run it. A server that rejects it does not count.
     pub servers_left: usize,
-    pub waiting_for: WaitingFor,
+    /// How many served its bundle when its last job left. The last of them is asked to take any queue.
+    pub servers_then: usize,
+
+    // What has happened so far.
     /// How often a server has had no room for it.
-    pub collisions: usize,
-    /// When it is next to ask for a job, having been refused one.
-    pub retry_at: Time,
-    /// It is without a job by our own doing, so every policy asks again.
-    pub must_retry: bool,
+    pub rejections: usize,
     /// The servers whose model failed on it.
     pub failed_on: Vec<LinkId>,
     /// Outputs that no second server has [confirmed](super::confirming).
     pub unconfirmed: Vec<(Witness, C::Output)>,
     /// Whether it has had an output that shows its input to be harmless. A CPU's in a backend's place does not.
     pub is_harmless: bool,
-    /// The worst that has befallen its jobs so far.
+    /// The worst that has happened to any of its jobs.
     pub setback: Setback,
-    /// For how long in all we had been paused when it began.
+    /// The total length of this frontend's pauses when the task began.
     pub paused_before: Duration,
-    /// `None` for a parity query, and once its client has gone.
-    pub client: Option<Client<T>>,
+}
+
+/// The timer on which a task asks again for a job. It runs whatever the task is [`WaitingFor`], and
+/// beside jobs that may never end.
+#[derive(Clone, Copy)]
+pub struct Retry {
+    /// No further timer is set before this.
+    pub at: Time,
+    /// The task is without a job by this frontend's doing, so even a policy with no re-sends asks again.
+    pub is_forced: bool,
 }
 
 /// How a slow model's query shares lanes with a quick model's.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Order {
-    ByDeadline,
+pub enum Precedence {
+    /// The earliest deadline goes first.
+    Normal,
     /// It has time to spare, and its job takes longer than the other model's queries can wait.
-    MakesWay,
-    /// It would make way, but its model has gone without a lane for too long.
-    First,
+    Deferred,
+    /// It would be deferred, but its model is starved of lanes, so it goes first.
+    Boosted,
 }
 
 /// What must happen before a task can have its next job.
@@ -79,19 +100,20 @@ pub enum Order {
 pub enum WaitingFor {
     Nothing,
     /// It is in the [backlog](super::backlog).
-    Lane(Ticket),
+    Lane(BacklogEntry),
     /// The renewal of our right to use the servers. Until that is due, every policy asks again.
     Renewal,
 }
 
 /// Why a task needs a job.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Why {
-    Begun,
+pub enum Reason {
+    /// It has had no job yet.
+    First,
     /// Its plan says so, though nothing is wrong.
-    Precaution,
+    Hedge,
     /// A server had no room. Sending it on is no extra work, as it never started.
-    TurnedAway,
+    Rejected,
     /// Its job is overdue, or came to nothing.
     Trouble,
 }
@@ -109,8 +131,8 @@ pub type QueueId = (Priority, Digest, bool);
 
 /// A task's place in the backlog.
 #[derive(Clone, Copy)]
-pub struct Ticket {
-    pub why: Why,
+pub struct BacklogEntry {
+    pub why: Reason,
     pub queue: QueueId,
 }
 
@@ -123,6 +145,7 @@ pub enum Cover {
     Alone,
 }
 
+/// What has gone wrong with a task, from the mildest to the worst.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Setback {
     None,
@@ -146,7 +169,7 @@ impl<C: Code, T> Task<C, T> {
             schedule,
             plan,
             priority: Priority::LIVE,
-            order: Order::ByDeadline,
+            precedence: Precedence::Normal,
             head_start: Duration::ZERO,
             tenant: Tenant::default(),
             request: None,
@@ -156,10 +179,10 @@ impl<C: Code, T> Task<C, T> {
             copy_key: None,
             tried: SmallVec::new(),
             servers_left: 1,
+            servers_then: 0,
             waiting_for: WaitingFor::Nothing,
-            collisions: 0,
-            retry_at: Time::ZERO,
-            must_retry: false,
+            rejections: 0,
+            retry: Retry { at: Time::ZERO, is_forced: false },
             failed_on: Vec::new(),
             unconfirmed: Vec::new(),
             is_harmless: false,
@@ -173,26 +196,26 @@ impl<C: Code, T> Task<C, T> {
         *self.fingerprint.get_or_init(|| self.code.fingerprint(&self.input))
     }
 
-    /// Of the inputs that its job in this role has.
+    /// The fingerprints of the inputs that its job in this role holds.
     pub fn fingerprints(&self, role: Role) -> SmallVec<[Fingerprint; 4]> {
         let own = (self.role == Role::Model).then(|| self.fingerprint());
         let all = self.members.iter().map(|it| self.code.fingerprint(it)).chain(own);
         all.map(|it| if role.is_parity() { it.in_parity() } else { it }).collect()
     }
 
-    /// Its place in the backlog.
+    /// What the backlog is sorted by.
     pub fn due(&self) -> Time {
         let Schedule { began, expires, .. } = self.schedule;
-        (if self.order == Order::First { began } else { expires }) - self.head_start
+        (if self.precedence == Precedence::Boosted { began } else { expires }) - self.head_start
     }
 
-    /// How many servers have had it, or have turned it away. One that yields may try for ever.
+    /// How many servers have had it, or have rejected it. A task that yields may try for ever.
     pub fn tries(&self) -> usize {
-        self.tried.len() + if self.priority.yields() { 0 } else { self.collisions }
+        self.tried.len() + if self.priority.yields() { 0 } else { self.rejections }
     }
 
-    pub fn makes_way(&self) -> bool {
-        self.order == Order::MakesWay
+    pub fn is_deferred(&self) -> bool {
+        self.precedence == Precedence::Deferred
     }
 
     pub fn awaits_a_lane(&self) -> bool {
@@ -211,18 +234,18 @@ impl<C: Code, T> Task<C, T> {
         self.client.as_ref().is_some_and(|it| it.tag.is_some())
     }
 
-    pub fn suffer(&mut self, setback: Setback) {
+    pub fn note_setback(&mut self, setback: Setback) {
         self.setback = self.setback.max(setback);
     }
 
-    /// Such a job costs a worker, and so counts among its servers. The last does not yield, or a slow
-    /// input might never be answered, nor a hanging one quarantined.
+    /// A job that overran has cost a worker, so it counts among the task's servers. The last job does
+    /// not yield, or a slow input might never be answered, nor a hanging one quarantined.
     pub fn note_overrun(&mut self, link: LinkId) {
         self.tried.retain(|tried| *tried != link);
         if self.servers_left == 1 {
             self.priority = Priority::LIVE;
-            if self.makes_way() {
-                self.order = Order::ByDeadline;
+            if self.is_deferred() {
+                self.precedence = Precedence::Normal;
             }
         }
     }

@@ -14,13 +14,15 @@ pub enum Timer {
     /// A second job or a parity query has waited for the rest of its request's rows.
     Spare(JobId),
     /// The query is overdue, and a reconstruction may answer it.
-    Release(JobId),
+    Rebuild(JobId),
     /// A query no longer has time to be stopped and run again, or to wait for a job that could be.
     /// It takes this priority.
-    Hurry(JobId, Priority),
+    RestorePriority(JobId, Priority),
     /// There may be a server, or a re-send to spare, by now.
     Retry(JobId),
     Expire(JobId),
+    /// One of many jobs that ran into trouble at once, and whether its server had stalled.
+    Trouble(JobId, bool),
     /// Nobody has come to fill a group that must be full, and its inputs should be let go.
     Discard(GroupId),
 }

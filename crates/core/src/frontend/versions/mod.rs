@@ -38,13 +38,15 @@ pub struct Version<C> {
     pub latency: Latency,
     pub budget: Budget,
     pub tenants: Tenants,
-    /// A query that made way has missed while none had a lane, so the next goes first.
-    pub is_owed_a_turn: bool,
-    /// When such a query was last answered.
+    /// A deferred query has missed while none had a lane, so the next goes first.
+    pub is_starved: bool,
+    /// When a deferred query was last answered.
     pub had_a_lane_at: Time,
     /// Sizes with less agreement than this are never used.
     least_agreement: f32,
     queries: u64,
+    /// Those that its last query held.
+    lanes: u8,
     /// How many more queries have lately had a copy as a precaution than have not.
     copies: u32,
     /// Queries that the model was too slow for, since it last gave an answer.
@@ -99,10 +101,10 @@ impl<C: Code> Version<C> {
         }
     }
 
-    fn tools(&self) -> Option<Tools<'_>> {
+    fn tools(&self, lanes: u8) -> Option<Tools<'_>> {
         Tools::new(
             (self.code.sizes(), self.code.losses_covered()),
-            &self.latency,
+            (&self.latency, lanes),
             self.least_agreement,
         )
     }
@@ -131,14 +133,14 @@ impl<C: Code> Version<C> {
     }
 
     /// `None` until queries have been timed.
-    pub fn late_choice(&self, left: Duration) -> Option<LateChoice<'_>> {
-        Some(LateChoice { tools: self.tools()?, left: left.as_secs_f32() })
+    pub fn late_choice(&self, left: Duration, lanes: u8) -> Option<LateChoice<'_>> {
+        Some(LateChoice { tools: self.tools(lanes)?, left: left.as_secs_f32() })
     }
 
     /// The most faithful job for this many members that fits the time left. For one member, that
     /// may be a copy.
     pub fn best_role(&self, members: usize, left: Duration) -> Option<Role> {
-        match self.tools() {
+        match self.tools(self.lanes) {
             Some(tools) => Some(tools.best(members, left.as_secs_f32())?.role),
             None if members == 1 => Some(Role::Model),
             None => self.code.best_size(members).map(Role::Parity),
@@ -150,10 +152,15 @@ impl<C: Code> Version<C> {
         self.smaller().next().is_some()
     }
 
+    /// How long a query usually takes, on as many lanes as the last one held.
+    pub fn service_time(&self) -> Option<Duration> {
+        Some(self.latency.measured_on(self.lanes, Role::Model)?.median)
+    }
+
     pub fn least_times(&self, policy: Policy) -> Option<LeastTimes> {
         let sizes = self.smaller().filter(|_| self.rules(policy).chooses_sizes());
         let share = sizes.map(|role| self.latency.cost(role)).fold(1.0, f32::min);
-        let exact = self.latency.best_median()?;
+        let exact = self.latency.best_median(self.lanes)?;
         Some(LeastTimes { exact, any: exact.mul_f32(share) })
     }
 
@@ -167,6 +174,7 @@ impl<C: Code> Version<C> {
 
     /// Counts a new query, and gives it its plan.
     pub fn admit(&mut self, inputs: &PlanInputs) -> Plan {
+        self.lanes = inputs.schedule.timing.width.lanes;
         let mut plan = self.plan(inputs);
         let may_try = inputs.rules.chooses_sizes() && !inputs.exact_only;
         if may_try && let Some(size) = inputs.trial.or_else(|| self.size_to_try()) {
@@ -205,9 +213,12 @@ impl<C: Code> Version<C> {
             let room = self.budget.room(lateness, inputs.false_alarms / stall_risk);
             let floor =
                 if rules.parity == Use::Never { f32::INFINITY } else { self.least_agreement };
-            let tools =
-                Tools::new((self.code.sizes(), self.code.losses_covered()), &self.latency, floor)
-                    .expect("it has been timed");
+            let tools = Tools::new(
+                (self.code.sizes(), self.code.losses_covered()),
+                (&self.latency, self.lanes),
+                floor,
+            )
+            .expect("it has been timed");
             Planner::new(tools, schedule, arrivals, room, stall_risk, rules).plan()
         })
     }
@@ -257,7 +268,7 @@ impl<C: Code> Version<C> {
     pub fn status(&self) -> VersionStatus<C> {
         VersionStatus {
             code: self.code.clone(),
-            service_time: self.latency.measured(Role::Model).map(|timing| timing.median),
+            service_time: self.service_time(),
             agreement: self.tenants.agreement(),
             agreement_floor: self.tenants.floor(),
             agreement_checks: self.tenants.checks(),
@@ -318,9 +329,10 @@ impl<C: Code> Versions<C> {
                 latency: Latency::new(code.sizes()),
                 budget: Budget::new(self.spare, self.rules),
                 least_agreement: self.chosen_floor.unwrap_or(Config::DEFAULT_AGREEMENT_FLOOR),
-                is_owed_a_turn: false,
+                is_starved: false,
                 had_a_lane_at: Time::ZERO,
                 queries: 0,
+                lanes: 1,
                 copies: 0,
                 overruns: 0,
                 least_slack: None,
@@ -346,6 +358,7 @@ impl<C: Code> Versions<C> {
         });
         for version in &mut self.list {
             version.budget.review(usage(version.code.digest()));
+            version.latency.busy = version.budget.busy();
             version.tenants.review(missed);
         }
     }

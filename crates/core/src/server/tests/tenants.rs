@@ -39,14 +39,14 @@ fn a_job_that_overruns_is_stopped_for_another_tenant_and_not_for_its_own() {
 }
 
 #[test]
-fn a_query_that_was_waiting_already_takes_its_lane_too() {
+fn a_query_that_was_already_waiting_takes_the_lane_of_a_job_that_overruns() {
     let server = &mut after(GOOD);
     assert!(send(server, GOOD, 2, 20).is_empty());
     assert_eq!(tell(server, Event::Overran { lane: 0 }, 60), ["stop lane 0"]);
 }
 
 #[test]
-fn so_does_the_first_query_of_a_second_tenant() {
+fn the_first_query_of_a_second_tenant_takes_the_lane_of_a_job_that_overruns() {
     let server = &mut after(BAD);
     assert!(tell(server, Event::Overran { lane: 0 }, 60).is_empty());
     assert_eq!(send(server, GOOD, 2, 70)[..1], ["stop lane 0"]);

@@ -18,7 +18,7 @@ use crate::node::context::Context;
 use crate::records::{Kind, Report, Version};
 use crate::store::{Section, Store};
 
-/// Those that this node has seen in the store, by their keys. It can follow them while the store is down.
+/// The precedents that this node has seen in the store, by their keys. It can follow them while the store is down.
 #[derive(Default)]
 pub struct Precedents(watch::Sender<BTreeMap<String, Precedent>>);
 
@@ -28,13 +28,15 @@ impl Precedents {
         &self,
         context: &Context,
         (version, bundle): (&Version, &Bundle),
-        ours: &Processor,
+        platform: &str,
         load: impl Fn(Precedent) -> Loaded,
     ) -> Result<()> {
         let (store, key) = (&*context.session.store, key(version));
         let shared = || async {
             let nodes = Report::list(store).await?;
-            anyhow::Ok(ours.shared_with(&Report::processors_of(&bundle.manifest().model, &nodes)))
+            let platforms = Report::platforms_of(&bundle.manifest().model, &nodes);
+            let others = Vec::from_iter(platforms.iter().map(|it| Processor::of(it)));
+            anyhow::Ok(Processor::of(platform).shared_with(&others))
         };
         let known = self.0.borrow().get(&key).cloned();
         let mut held = match known {
@@ -48,7 +50,7 @@ impl Precedents {
             let proposed = shared().await?;
             load(Precedent::proposal(proposed.clone())).await?;
             // An older server may have come during that load.
-            if shared().await?.vectors() == proposed.vectors() {
+            if shared().await?.covers(&proposed) {
                 let set = context.host.findings().borrow().precedents.get(&version.digest).cloned();
                 held =
                     Some(propose(store, &key, &set.context("its load set no precedent")?).await?);

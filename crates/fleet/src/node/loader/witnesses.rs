@@ -47,7 +47,7 @@ pub async fn judge(context: &Context, bundle: &Bundle) -> Result<bool> {
     peers.retain(|it| {
         it.is_server_of(&bundle.manifest().model)
             && it.member.machine != ours.machine
-            && it.member.processor().is_some()
+            && it.member.platform().is_some()
             && it.problems.get(digest).is_none_or(|it| !it.fatal)
     });
     // A lone witness that has left may have been the faulty one.

@@ -40,7 +40,9 @@ impl Kinds {
             |it: &&Member| it.class.as_ref().is_some_and(|it| it.contains("; aligned inputs"));
         let mut unlike = Vec::new();
         for server in servers.iter().filter(is_older) {
-            let Some(own) = server.processor().as_ref().map(Kind::of) else { continue };
+            let Some(own) = server.platform().map(|it| Kind::of(&Processor::of(it))) else {
+                continue;
+            };
             let is_chosen =
                 |bundle| self.choices.iter().any(|it| it.0.1 == bundle && it.1.kind == own);
             let bundles = self.choices.iter().map(|it| it.0.1).filter(|&it| !is_chosen(it));

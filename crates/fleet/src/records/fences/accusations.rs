@@ -82,6 +82,18 @@ impl Accusations {
         }
     }
 
+    /// A recheck passes to a newcomer once its frontend has forgotten the accused. Another frontend
+    /// may not have yet, and would count the two names as two servers.
+    pub(super) fn without_predecessor(
+        &self,
+        recheck: &FailedRecheck,
+        fleet: &[Member],
+    ) -> Vec<Member> {
+        let accused = self.open.iter().find(|it| it.id == recheck.id).map(|it| &it.server);
+        let predecessor = accused.filter(|name| ***name != *recheck.server.name);
+        fleet.iter().filter(|it| Some(&it.name) != predecessor).cloned().collect()
+    }
+
     pub(super) fn apply(&self, fleet: &[Member]) -> Vec<Accused> {
         let mut accused = Vec::new();
         for it @ &Accusation { id, bundle, verdict, .. } in &self.open {

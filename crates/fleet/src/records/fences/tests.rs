@@ -170,3 +170,22 @@ fn an_older_list_neither_lifts_a_fence_nor_brings_one_back() {
     older.restore(&known);
     assert_eq!(older, known);
 }
+
+#[test]
+fn a_renamed_server_counts_once_though_the_frontend_still_routes_to_its_old_name() {
+    let (mut fleet, mut list) = (fleet(5, 1), FenceList::default());
+    let outvoted = FailedRecheck { verdict: Verdict::Outvoted, ..failure(&fleet[0]) };
+    list.record(&outvoted, &fleet, 5);
+    fleet.push(server(77, 0));
+    let failed = FailedRecheck { id: outvoted.id, ..failure(&fleet[5]) };
+
+    let after = |failed: &FailedRecheck, fleet: &[Member]| {
+        let mut list = list.clone();
+        list.record(failed, fleet, 5);
+        list.fences
+    };
+    let fences = after(&failed, &fleet);
+    assert_eq!((fences[0].name(), fences[0].suspension), ("m0", false));
+    assert_eq!(fences, after(&failed, &fleet[1..]));
+    assert_eq!(after(&failure(&fleet[5]), &fleet)[0].name(), "s77", "another recheck");
+}

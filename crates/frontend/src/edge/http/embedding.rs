@@ -20,13 +20,7 @@ pub fn select(manifest: &Manifest, named: Option<&str>) -> Result<Selection, Err
     let name = match (named, &names[..]) {
         (None, &[only]) => only,
         (Some(name), _) if names.contains(&name) => name,
-        (_, []) => {
-            return Err(Error::bad_input(format!(
-                "the model gives no embedding; post the photo to /v2/models/{model}/classify, or \
-                 to /v2/models/{model}/infer as a BYTES input",
-                model = manifest.model
-            )));
-        }
+        (_, []) => return Err(super::labels::lacks("embedding", manifest)),
         _ => {
             let names = names.join("` or `output=");
             return Err(Error::bad_input(format!("name an embedding: `output={names}`")));

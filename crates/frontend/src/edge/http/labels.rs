@@ -26,13 +26,21 @@ pub struct Labels<'a> {
 
 pub fn select(manifest: &Manifest) -> Result<Selection, Error> {
     if manifest.output.is_absent() {
-        return Err(Error::bad_input(format!(
-            "the model gives no class scores, so no labels; post the photo to \
-             /v2/models/{model}/embed, or to /v2/models/{model}/infer as a BYTES input",
-            model = manifest.model
-        )));
+        return Err(lacks("class scores, so no labels", manifest));
     }
     Ok(Selection::nothing())
+}
+
+/// For a model that does not give `what` a route returns. It names only routes that would answer.
+pub fn lacks(what: &str, manifest: &Manifest) -> Error {
+    let Manifest { model, output, other_outputs, .. } = manifest;
+    let embeds = other_outputs.iter().any(|it| it.is_vector());
+    let routes = [(!output.is_absent(), "classify"), (embeds, "embed")].into_iter();
+    let routes = routes.filter(|it| it.0).map(|(_, it)| format!("to /v2/models/{model}/{it}, or "));
+    Error::bad_input(format!(
+        "`{model}` gives no {what}; post the photo {}to /v2/models/{model}/infer as a BYTES input",
+        String::from_iter(routes)
+    ))
 }
 
 impl<'a> Labels<'a> {

@@ -1,4 +1,4 @@
-//! The HTTP routes.
+//! The HTTP routes. `openapi.yaml` describes them.
 
 mod decode;
 mod embedding;
@@ -48,6 +48,8 @@ pub(super) const LIGHT_BODY_BYTES: usize = 256 << 10;
 const SMALL_JSON_BYTES: usize = 256 << 10;
 const SMALL_BODY_BYTES: usize = 4 << 20;
 
+const OPENAPI: &str = include_str!(concat!(env!("OUT_DIR"), "/openapi.json"));
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 struct Route<'a> {
     action: Action,
@@ -63,6 +65,7 @@ enum Action {
     Config,
     Statistics,
     Metrics,
+    OpenApi,
     Index,
     Infer,
     Photo(Gives),
@@ -83,6 +86,7 @@ impl<'a> Route<'a> {
             (Some(_), "config") => Action::Config,
             (None, "/v2/models/stats") | (Some(_), "stats") => Action::Statistics,
             (None, "/metrics") => Action::Metrics,
+            (None, "/openapi.json") => Action::OpenApi,
             (None, "/v2/repository/index") => Action::Index,
             (Some(_), "infer") => Action::Infer,
             (None, "/classify") | (Some(_), "classify") => Action::Photo(Gives::Labels),
@@ -94,6 +98,10 @@ impl<'a> Route<'a> {
 
     fn infers(&self) -> bool {
         matches!(self.action, Action::Infer | Action::Photo(_))
+    }
+
+    fn method(&self) -> Method {
+        if self.infers() || self.action == Action::Index { Method::POST } else { Method::GET }
     }
 
     /// Load balancers and kubelets send these without a token.
@@ -147,7 +155,14 @@ pub async fn handle(
             Either::Right(_) => Err(Error::gone()),
         }
     };
-    outcome.unwrap_or_else(|error| describe(&entry.failed(origin.due.explain(error))))
+    outcome.unwrap_or_else(|error| {
+        let meant = (error.reason == Reason::WrongMethod).then(|| Route::parse(head.uri.path()));
+        let response = describe(&entry.failed(origin.due.explain(error)));
+        match meant.flatten() {
+            Some(route) => response.header("allow", route.method().as_str()),
+            None => response,
+        }
+    })
 }
 
 async fn answer(
@@ -233,6 +248,7 @@ async fn inform(edge: &Edge, route: Route<'_>, body: &[u8]) -> Result<Response, 
         (Action::Config, Some(model)) => ok(&edge.model_config(&*resolve(model)?)),
         (Action::Statistics, model) => ok(&edge.statistics(model, route.version)?),
         (Action::Metrics, _) => metrics(edge).await?,
+        (Action::OpenApi, _) => Response::json(StatusCode::OK, OPENAPI),
         (Action::Index, _) => ok(&edge.index(asks_for_ready(body)).await),
         _ => ok(&json!({ "live": true })),
     })
@@ -250,12 +266,11 @@ fn route<'a>(used: &Method, path: &'a str) -> Result<Route<'a>, Error> {
     let Some(route) = Route::parse(path) else {
         let advice = format!(
             "nothing is at {path:.128}; POST a photo to /classify, or tensors to \
-             /v2/models/MODEL/infer"
+             /v2/models/MODEL/infer, or see /openapi.json"
         );
         return Err(unsupported::path(path).unwrap_or(Error::new(Reason::UnknownPath, advice)));
     };
-    let method =
-        if route.infers() || route.action == Action::Index { Method::POST } else { Method::GET };
+    let method = route.method();
     if used != method {
         return Err(Error::new(Reason::WrongMethod, format!("use {method} for {path:.128}")));
     }

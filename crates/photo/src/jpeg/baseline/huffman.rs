@@ -1,20 +1,25 @@
 //! The entropy code of a baseline scan (ITU-T T.81, annexes C and F).
 
+use std::sync::Arc;
+
+use fearless_simd::prelude::*;
+use fearless_simd::{Level, dispatch, u8x64};
+
 use crate::jpeg::scans::HuffmanTable;
 
 const LONGEST_CODE: u32 = 16;
 /// What the end of a block advances by. No run of zeros gets this far.
 const END_OF_BLOCK: u8 = 128;
 const QUICK_BITS: u32 = 9;
+/// How many bits a lookup goes by, in a block that is not kept.
+const LEAP_BITS: u32 = 12;
 const LAST: usize = 63;
+/// A block that is kept counts its places in these parts, which an address can be scaled by.
+pub const QUARTERS: usize = 4;
 /// A lookup may take this many bits beyond those that it went by.
-const MOST_BEYOND: u32 = 7;
+const MOST_BEYOND: u32 = 6;
 /// A refill leaves at least 56 bits, and a lookup takes at most 18.
 const LOOKUPS_IN_A_REFILL: usize = 3;
-
-/// The tables for a block's first coefficient, and for the others. All of a photo's fit in the first cache.
-pub type DcTable<'a> = Table<'a, 512>;
-pub type AcTable<'a> = Table<'a, 2048>;
 
 /// One coefficient, or a code that stands for zeros alone.
 #[derive(Clone, Copy)]
@@ -24,26 +29,42 @@ struct Step {
     value: i16,
 }
 
+/// The bits that some steps take, and how far they advance. Each lookup waits for the last one's, so
+/// these have tables of their own, which stay in the first cache.
+#[derive(Clone, Copy, Default)]
+#[repr(align(2))]
+struct Hop {
+    length: u8,
+    advance: u8,
+}
+
 /// The two steps that some bits begin with. If only one fits, it comes second, after a zero.
 #[derive(Clone, Copy)]
 #[repr(align(8))]
 struct Pair {
     values: [i16; 2],
-    advances: [u8; 2],
-    /// The bits that both take. Its last ones, under `beyond`, are still to be added to the second value.
-    length: u8,
-    beyond: u8,
+    /// A mask of the last bits, which the lookup did not see. They are to be added to the second value.
+    beyond: u16,
+    /// The shift that brings those to the window's low end.
+    shift: u8,
+    /// How many [`QUARTERS`] the first advances.
+    first: u8,
 }
 
-impl Pair {
-    /// It leaves any block, so that the slow way is taken.
-    const TOO_LONG: Self = Self { values: [0; 2], advances: [u8::MAX, 0], length: 0, beyond: 0 };
-}
-
-pub struct Table<'a, const SIZE: usize> {
-    /// By the next bits.
+/// Each is by the next bits, and its hops are in [`QUARTERS`].
+struct Pairs<const SIZE: usize> {
+    hops: [Hop; SIZE],
     pairs: [Pair; SIZE],
-    codes: Codes<'a>,
+}
+
+/// For the blocks of one component in a baseline scan.
+pub struct Tables<'a> {
+    first: Pairs<512>,
+    others: Pairs<2048>,
+    /// For as many steps as so many bits begin: first for none, then for one, and so on.
+    leaps: [Hop; 2 << LEAP_BITS],
+    /// For the first coefficient and the others, where a lookup fails.
+    codes: [Codes<'a>; 2],
 }
 
 /// For a progressive scan, whose codes are read one at a time.
@@ -95,6 +116,15 @@ impl<'a> Codes<'a> {
         Some(table)
     }
 
+    /// The step that the high bits of `window` begin with, and how many it takes.
+    #[inline(always)]
+    fn search(&self, window: u64) -> Option<(Step, u32)> {
+        let (symbol, length) = self.find(window)?;
+        let size = u32::from(symbol & 15);
+        let bits = (window << length >> 1 >> (u64::BITS - 1 - size)) as u32;
+        Some((Step::of(symbol, bits), length + size))
+    }
+
     /// The symbol that the high bits of `window` begin with, and how many it takes.
     #[inline(always)]
     fn find(&self, window: u64) -> Option<(u8, u32)> {
@@ -105,29 +135,51 @@ impl<'a> Codes<'a> {
     }
 }
 
-impl<'a, const SIZE: usize> Table<'a, SIZE> {
-    const BITS: u32 = SIZE.ilog2();
-
-    pub fn new(table: HuffmanTable<'a>, in_pairs: bool) -> Option<Self> {
-        let mut short = Vec::new();
-        let codes = Codes::listing(table, |code| short.push(code))?;
-        let mut table = Self { pairs: [Pair::TOO_LONG; _], codes };
-        fill(&mut table.pairs, &short, None, in_pairs);
-        Some(table)
+impl Hop {
+    #[inline(always)]
+    fn and(self, other: Self) -> Self {
+        Self {
+            length: self.length + other.length,
+            advance: self.advance.saturating_add(other.advance),
+        }
     }
+}
+
+impl<const SIZE: usize> Pairs<SIZE> {
+    /// Each entry leaves any block, so that the slow way is taken.
+    const EMPTY: Self = Self {
+        hops: [Hop { length: 0, advance: u8::MAX }; _],
+        pairs: [Pair { values: [0; 2], beyond: 0, shift: 0, first: u8::MAX }; _],
+    };
 
     #[inline(always)]
-    fn pair(&self, window: u64) -> &Pair {
-        &self.pairs[(window >> (u64::BITS - Self::BITS)) as usize]
+    fn of(&self, window: u64) -> (Hop, &Pair) {
+        let index = (window >> (u64::BITS - SIZE.ilog2())) as usize;
+        (self.hops[index], &self.pairs[index])
     }
+}
 
-    /// The step that the high bits of `window` begin with, and how many it takes.
-    #[inline(never)]
-    fn search(&self, window: u64) -> Option<(Step, u32)> {
-        let (symbol, length) = self.codes.find(window)?;
-        let size = u32::from(symbol & 15);
-        let bits = (window << length >> 1 >> (u64::BITS - 1 - size)) as u32;
-        Some((Step::of(symbol, bits), length + size))
+impl<'a> Tables<'a> {
+    pub fn new([dc, ac]: [HuffmanTable<'a>; 2]) -> Option<Arc<Self>> {
+        let (mut firsts, mut others) = (Vec::new(), Vec::new());
+        let codes =
+            [Codes::listing(dc, |it| firsts.push(it))?, Codes::listing(ac, |it| others.push(it))?];
+        let mut tables = Arc::new(Self {
+            first: Pairs::EMPTY,
+            others: Pairs::EMPTY,
+            leaps: [Hop::default(); _],
+            codes,
+        });
+        let Self { first, others: Pairs { hops, pairs }, leaps, .. } = Arc::get_mut(&mut tables)?;
+        fill_pairs(&mut first.hops, &mut first.pairs, &firsts, None, false);
+        fill_pairs(hops, pairs, &others, None, true);
+        // This leaves any block and does not end it.
+        leaps[1 << LEAP_BITS..].fill(Hop { length: 0, advance: 64 });
+        for room in 1..=LEAP_BITS {
+            let (shorter, leaps) = leaps.split_at_mut(1 << room);
+            fill_leaps(&mut leaps[..1 << room], shorter, &others);
+        }
+        Some(tables)
     }
 }
 
@@ -141,9 +193,15 @@ impl Step {
     }
 }
 
-/// Writes the entries that begin with `first`, which takes so many bits, or else all of them.
-/// `codes` are each a code, its length and its symbol, shortest first.
-fn fill(pairs: &mut [Pair], codes: &[(u32, u32, u8)], first: Option<(Step, u32)>, again: bool) {
+/// Writes the entries that begin with `first`, or else all of them. `codes` are each a code, its length
+/// and its symbol, shortest first.
+fn fill_pairs(
+    hops: &mut [Hop],
+    pairs: &mut [Pair],
+    codes: &[(u32, u32, u8)],
+    first: Option<(Hop, i16)>,
+    again: bool,
+) {
     let room = pairs.len().ilog2();
     for &(code, length, symbol) in codes.iter().take_while(|it| it.1 <= room) {
         let size = u32::from(symbol & 15);
@@ -152,19 +210,46 @@ fn fill(pairs: &mut [Pair], codes: &[(u32, u32, u8)], first: Option<(Step, u32)>
         if beyond > MOST_BEYOND || seen < size.min(1) {
             continue;
         }
-        let entries = pairs[(code << (room - length)) as usize..][..1 << (room - length)]
-            .chunks_exact_mut(1 << (room - length - seen));
-        for (bits, entries) in (0..).zip(entries) {
-            let (step, length) = (Step::of(symbol, bits << beyond), length + size);
-            let (values, advances, before) = match first {
-                Some((it, before)) => ([it.value, step.value], [it.advance, step.advance], before),
-                None => ([0, step.value], [1, step.advance - 1], 0),
+        let spare = room - length - seen;
+        for bits in 0..1 << seen {
+            let start = ((code << seen | bits) << spare) as usize;
+            let (hops, pairs) =
+                (&mut hops[start..][..1 << spare], &mut pairs[start..][..1 << spare]);
+            let Step { advance, value } = Step::of(symbol, bits << beyond);
+            let own = Hop {
+                length: (length + size) as u8,
+                advance: advance.saturating_mul(QUARTERS as u8),
             };
-            let (total, beyond) = ((before + length) as u8, (1 << beyond) - 1);
-            entries.fill(Pair { values, advances, length: total, beyond });
-            if again && beyond == 0 && step.advance != END_OF_BLOCK {
-                fill(entries, codes, Some((step, length)), false);
+            let (both, earlier) = first.map_or((own, 0), |(hop, value)| (hop.and(own), value));
+            hops.fill(both);
+            pairs.fill(Pair {
+                values: [earlier, value],
+                beyond: (1 << beyond) - 1,
+                shift: u64::BITS as u8 - both.length,
+                first: first.map_or(QUARTERS as u8, |it| it.0.advance),
+            });
+            if again && spare > 0 && advance != END_OF_BLOCK {
+                fill_pairs(hops, pairs, codes, Some((own, value)), false);
             }
+        }
+    }
+}
+
+/// Each is a step, and then one of the leaps for `shorter` runs of bits.
+fn fill_leaps(leaps: &mut [Hop], shorter: &[Hop], codes: &[(u32, u32, u8)]) {
+    let room = leaps.len().ilog2();
+    for &(code, length, symbol) in codes.iter().take_while(|it| it.1 <= room) {
+        let own = &mut leaps[(code << (room - length)) as usize..][..1 << (room - length)];
+        let (length, advance) = (length + u32::from(symbol & 15), Step::of(symbol, 0).advance);
+        let hop = Hop { length: length as u8, advance };
+        // So only a block's end advances by more than 64.
+        if length < room && u32::from(advance) <= 4 * length {
+            let rests = &shorter[1 << (room - length)..][..1 << (room - length)];
+            let (first, others) = own.split_at_mut(rests.len());
+            first.iter_mut().zip(rests).for_each(|(leap, &rest)| *leap = hop.and(rest));
+            others.chunks_exact_mut(rests.len()).for_each(|it| it.copy_from_slice(first));
+        } else if length <= room + MOST_BEYOND {
+            own.fill(hop);
         }
     }
 }
@@ -172,15 +257,27 @@ fn fill(pairs: &mut [Pair], codes: &[(u32, u32, u8)], first: Option<(Step, u32)>
 /// Copies one restart interval without the zero that follows each 0xFF, and without the fill bytes
 /// before a marker.
 pub fn unstuff(coded: &[u8], data: &mut Vec<u8>) {
-    data.clear();
-    data.reserve(coded.len());
-    let mut from = 0;
-    for at in memchr::memchr_iter(0xFF, coded) {
-        let is_data = usize::from(coded.get(at + 1) == Some(&0));
-        data.extend_from_slice(&coded[from..at + is_data]);
-        from = at + 1 + is_data;
-    }
-    data.extend_from_slice(&coded[from..]);
+    const VECTOR: usize = 64;
+
+    data.resize(coded.len() + VECTOR, 0);
+    let is_kept = |at: usize| match coded[at] {
+        0 => at == 0 || coded[at - 1] != 0xFF,
+        byte => byte != 0xFF || coded.get(at + 1) == Some(&0),
+    };
+    let (mut at, mut length) = (0, 0);
+    dispatch!(Level::new(), simd => while at < coded.len() {
+        let Some(around) = coded.get(at.wrapping_sub(1)..at + VECTOR + 1) else {
+            data[length] = coded[at];
+            (at, length) = (at + 1, length + usize::from(is_kept(at)));
+            continue;
+        };
+        let bytes = |shift: usize| u8x64::from_slice(simd, &around[shift..][..VECTOR]);
+        let (before, own, after) = (bytes(0), bytes(1), bytes(2));
+        let kept = !(before.simd_eq(0xFF) & own.simd_eq(0) | own.simd_eq(0xFF) & !after.simd_eq(0));
+        own.compress(kept).store_slice(&mut data[length..][..VECTOR]);
+        (at, length) = (at + VECTOR, length + kept.to_bitmask().count_ones() as usize);
+    });
+    data.truncate(length);
 }
 
 /// A place in unstuffed data, which endless zeros follow.
@@ -218,7 +315,7 @@ impl Bits {
         self.held_number(length)
     }
 
-    /// The same if the window is known to hold them.
+    /// The next bits, if the window is known to hold them.
     #[inline(always)]
     pub fn held_number(&mut self, length: u32) -> u32 {
         let number = self.window >> 1 >> (u64::BITS - 1 - length);
@@ -226,65 +323,93 @@ impl Bits {
         number as u32
     }
 
-    /// Reads a block, and gives `put` its coefficients by their place in zigzag order. It may get a
-    /// zero for a place before the real one, or for a place up to 255 that is beyond the block.
-    /// `dc` is the first coefficient of the latest block. `None` if the codes make no sense.
+    /// How much a block's first coefficient exceeds that of the block before.
     #[inline(always)]
-    pub fn block(
+    pub fn difference(&mut self, data: &[u8], tables: &Tables) -> Option<i16> {
+        self.refill(data);
+        Some(match tables.first.of(self.window) {
+            (Hop { length: 0, .. }, _) => self.step(data, &tables.codes[0])?.value,
+            (hop, pair) => self.take(hop, pair),
+        })
+    }
+
+    /// Reads a block after the place `at` in zigzag order, and gives `put` each coefficient's place and
+    /// value. Places are in [`QUARTERS`]. It may get a zero for a place before the real one, or for the
+    /// one beyond the block. `None` if the codes make no sense.
+    #[inline(always)]
+    pub fn rest_of_block(
         &mut self,
         data: &[u8],
-        (dc_table, ac_table): (&DcTable, &AcTable),
-        dc: &mut i16,
-        mut put: impl FnMut(u8, i16),
+        tables: &Tables,
+        mut at: usize,
+        mut put: impl FnMut(usize, i16),
     ) -> Option<()> {
-        self.refill(data);
-        *dc = dc.wrapping_add(match dc_table.pair(self.window) {
-            Pair { length: 0, .. } => self.step(data, dc_table)?.value,
-            pair => self.take(pair),
-        });
-        put(0, *dc);
+        const END: usize = LAST * QUARTERS;
 
-        let mut at = 0;
-        let last = 'block: loop {
+        let (place, value) = 'block: loop {
             self.refill(data);
             for _ in 0..LOOKUPS_IN_A_REFILL {
-                let pair = ac_table.pair(self.window);
-                let between = at + usize::from(pair.advances[0]);
-                // The second of the pair may be the next block's.
-                if between >= LAST {
-                    let Step { advance, value } = self.step(data, ac_table)?;
-                    at += usize::from(advance);
-                    put(at as u8, value);
-                    if at >= LAST {
-                        break 'block value;
+                let (hop, pair) = tables.others.of(self.window);
+                let (between, next) = (at + usize::from(pair.first), at + usize::from(hop.advance));
+                if next < END {
+                    put(between, pair.values[0]);
+                    put(next, self.take(hop, pair));
+                    at = next;
+                } else if between < END {
+                    put(between, pair.values[0]);
+                    break 'block (next, self.take(hop, pair));
+                } else {
+                    // The second of the pair may be the next block's.
+                    let Step { advance, value } = self.step(data, &tables.codes[1])?;
+                    at += QUARTERS * usize::from(advance);
+                    if at >= END {
+                        break 'block (at, value);
                     }
+                    put(at, value);
                     continue 'block;
-                }
-                let value = self.take(pair);
-                at = between + usize::from(pair.advances[1]);
-                put(between as u8, pair.values[0]);
-                put(at as u8, value);
-                if at >= LAST {
-                    break 'block value;
                 }
             }
         };
+        put(if place == END { END } else { END + QUARTERS }, value);
         // A run of zeros may overshoot its block, but no coefficient.
-        ((at == LAST) | (last == 0)).then_some(())
+        ((place == END) | (value == 0)).then_some(())
+    }
+
+    /// Goes past the rest of a block after its first coefficient. `None` if the codes make no sense.
+    #[inline(always)]
+    pub fn pass_block(&mut self, data: &[u8], tables: &Tables) -> Option<()> {
+        let mut at = 0;
+        loop {
+            self.refill(data);
+            for _ in 0..LOOKUPS_IN_A_REFILL {
+                let index = (self.window >> (u64::BITS - LEAP_BITS)) as usize;
+                let leap = tables.leaps[(1 << LEAP_BITS) + index];
+                let next = at + usize::from(leap.advance);
+                if next >= LAST {
+                    if next.wrapping_sub(END_OF_BLOCK.into()) >= LAST {
+                        return self.rest_of_block(data, tables, at * QUARTERS, |_, _| {});
+                    }
+                    self.skip(leap.length.into());
+                    return Some(());
+                }
+                self.skip(leap.length.into());
+                at = next;
+            }
+        }
     }
 
     /// Goes past a pair, and gives its second value.
     #[inline(always)]
-    fn take(&mut self, pair: &Pair) -> i16 {
-        let last_bits = self.window.rotate_left(pair.length.into()) as u8;
-        self.skip(pair.length.into());
-        pair.values[1].wrapping_add((last_bits & pair.beyond).into())
+    fn take(&mut self, hop: Hop, pair: &Pair) -> i16 {
+        let last_bits = self.window.wrapping_shr(pair.shift.into()) as u16;
+        self.skip(hop.length.into());
+        pair.values[1].wrapping_add_unsigned(last_bits & pair.beyond)
     }
 
     #[inline(always)]
-    fn step<const SIZE: usize>(&mut self, data: &[u8], table: &Table<SIZE>) -> Option<Step> {
+    fn step(&mut self, data: &[u8], codes: &Codes) -> Option<Step> {
         self.refill(data);
-        let (step, length) = table.search(self.window)?;
+        let (step, length) = codes.search(self.window)?;
         self.skip(length);
         Some(step)
     }

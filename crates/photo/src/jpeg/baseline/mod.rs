@@ -16,7 +16,7 @@ use std::sync::Arc;
 
 use fearless_simd::{Level, dispatch};
 
-use self::huffman::{AcTable, Bits, DcTable};
+use self::huffman::{Bits, QUARTERS, Tables};
 use self::progressive::Coefficients;
 use self::transform::{Basis, Blocks, LANES};
 use super::scans::{Scan, next_marker};
@@ -36,7 +36,7 @@ pub struct Decoder<'a> {
     components: Vec<Component>,
     /// For each block of a unit.
     members: Vec<Member<'a>>,
-    /// Those of [`LANES`] units: each component's, row by row.
+    /// The blocks of [`LANES`] units: each component's, row by row.
     blocks: Vec<Blocks>,
     /// The first coefficient of each component's latest block.
     dc: [i16; 4],
@@ -62,7 +62,7 @@ struct Member<'a> {
     place: usize,
     step: usize,
     /// In a baseline scan.
-    tables: Option<Arc<(DcTable<'a>, AcTable<'a>)>>,
+    tables: Option<Arc<Tables<'a>>>,
 }
 
 #[derive(Clone)]
@@ -106,7 +106,7 @@ impl<'a> Decoder<'a> {
                 (Some(own), Some(last)) if scan.blocks[first - 1] == *own => last.tables.clone(),
                 (Some(&[dc, ac]), _) => {
                     dc.iter().skip(16).all(|&size| size < 16).then_some(())?;
-                    Some(Arc::new((DcTable::new(dc, false)?, AcTable::new(ac, true)?)))
+                    Some(Tables::new([dc, ac])?)
                 }
             };
             members.extend((0..across * down).map(|block| Member {
@@ -256,14 +256,17 @@ impl<'a> Decoder<'a> {
         let (mut bits, data, blocks) = (self.bits, &self.data[..], &mut self.blocks[..]);
         for unit in lanes {
             for Member { component, place, step, tables } in &self.members {
-                let ((dc_table, ac_table), dc) = (tables.as_deref()?, &mut self.dc[component % 4]);
+                let (tables, dc) = (tables.as_deref()?, &mut self.dc[component % 4]);
+                *dc = dc.wrapping_add(bits.difference(data, tables)?);
                 if KEEPS {
                     let place = place + unit * step;
-                    let (Blocks(coefficients), lane) = (&mut blocks[place / LANES], place % LANES);
-                    let put = |at: u8, value| coefficients[usize::from(at)][lane] = value;
-                    bits.block(data, (dc_table, ac_table), dc, put)?;
+                    let own = &mut blocks[place / LANES].0.as_flattened_mut()[place % LANES..];
+                    own[0] = *dc;
+                    bits.rest_of_block(data, tables, 0, |at, it| {
+                        own[at * (LANES / QUARTERS)] = it
+                    })?;
                 } else {
-                    bits.block(data, (dc_table, ac_table), dc, |_, _| {})?;
+                    bits.pass_block(data, tables)?;
                 }
             }
         }

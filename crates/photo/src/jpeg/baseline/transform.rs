@@ -3,14 +3,16 @@
 //! Each block has one lane of a vector, so no lanes change places until the samples are stored.
 
 use fearless_simd::prelude::*;
-use fearless_simd::{Simd, i16x32, i32x16};
+use fearless_simd::{Simd, i32x16};
+
+use crate::packing::packed;
 
 pub const LANES: usize = 16;
 
 /// Sixteen blocks' coefficients, in zigzag order. The rows after the first 64 take what overshoots.
 #[derive(Clone)]
 #[repr(align(64))]
-pub struct Blocks(pub [[i16; LANES]; 256]);
+pub struct Blocks(pub [[i16; LANES]; 130]);
 
 /// How a block's eight frequencies along one axis become its samples there.
 #[derive(Clone, Copy)]
@@ -164,14 +166,14 @@ impl Blocks {
             }
         }
         for (row, &values) in rows[..down.samples].iter().enumerate() {
-            let samples = across.apply(values, across.bits + KEPT + 3);
-            let (left, line) = (word(&samples[..4]), &mut plane[row * stride..]);
+            let [a, b, c, d, e, f, g, h] = across.apply(values, across.bits + KEPT + 3);
+            let (left, line) = (packed([a, b, c, d]), &mut plane[row * stride..]);
             match across.samples {
                 1 => store::<1>(left.as_array(), line),
                 2 => store::<2>(left.as_array(), line),
                 4 => left.to_bytes().store_slice(&mut line[..4 * LANES]),
                 _ => {
-                    let (first, second) = left.interleave(word(&samples[4..]));
+                    let (first, second) = left.interleave(packed([e, f, g, h]));
                     first.to_bytes().store_slice(&mut line[..4 * LANES]);
                     second.to_bytes().store_slice(&mut line[4 * LANES..8 * LANES]);
                 }
@@ -180,18 +182,9 @@ impl Blocks {
     }
 }
 
-/// Four samples of each block as bytes in its lane. Each is within 16 bits, so two share the work.
-#[inline(always)]
-fn word<S: Simd>(samples: &[i32x16<S>]) -> i32x16<S> {
-    let even: i16x32<S> = (samples[0] & 0xFFFF | samples[2] << 16).bitcast();
-    let odd: i16x32<S> = (samples[1] & 0xFFFF | samples[3] << 16).bitcast();
-    let bytes = even.max(-128).min(127) & 0xFF | odd.max(-128).min(127) << 8;
-    (bytes ^ 0x8080_u16.cast_signed()).bitcast()
-}
-
 /// The low `N` bytes of each word.
 #[inline(always)]
-fn store<const N: usize>(words: &[i32; LANES], line: &mut [u8]) {
+fn store<const N: usize>(words: &[u32; LANES], line: &mut [u8]) {
     let line = &mut line.as_chunks_mut::<N>().0[..LANES];
     for lane in 0..LANES {
         line[lane].copy_from_slice(&words[lane].to_le_bytes()[..N]);

@@ -39,7 +39,7 @@ const SCALING: &[&str] = &[
     "InstanceNormalization",
     "MeanVarianceNormalization",
 ];
-/// These resize or crop a photo, or take its colours apart.
+/// Operators that resize or crop a photo, or take its colours apart.
 const REARRANGING: &[&str] = &[
     "Resize",
     "Upsample",

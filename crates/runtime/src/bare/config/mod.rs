@@ -284,7 +284,7 @@ impl Fields {
 
     /// The size of which `sides` are the share in `field`.
     fn before_crop(&self, field: &str, sides: [usize; 2]) -> Result<[usize; 2], String> {
-        super::recipe::before_crop(sides, self.get(field)?)
+        before_crop(sides, self.get(field)?)
             .ok_or_else(|| self.problem(field, "and must be from 0.1 to 1"))
     }
 
@@ -304,4 +304,9 @@ impl Fields {
         };
         Ok(Scale { mean: read(mean, -255.0..=255.0)?, std: read(std, 1.0..=1024.0)? })
     }
+}
+
+/// The size of which `sides` are this share, if a crop can be that.
+pub fn before_crop(sides: [usize; 2], share: f64) -> Option<[usize; 2]> {
+    (0.1..=1.0).contains(&share).then(|| sides.map(|side| (side as f64 / share) as usize))
 }

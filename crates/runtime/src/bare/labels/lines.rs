@@ -8,6 +8,9 @@ use super::table::{self, SEPARATORS};
 const SIGNS: [&str; 11] = ["->", "=>", ":", ",", ";", "\t", "=", "|", ". ", ") ", " - "];
 const QUOTES: [char; 2] = ['"', '\''];
 
+/// Beside those that head a table's names.
+const HEADINGS: [&str; 4] = ["category", "categories", "keyword", "keywords"];
+
 type Split = fn(&str) -> Option<Entry>;
 
 pub fn read(text: &str, is_csv: bool, classes: usize) -> Result<Vec<String>> {
@@ -55,6 +58,19 @@ pub fn read(text: &str, is_csv: bool, classes: usize) -> Result<Vec<String>> {
         "it is a table whose rows do not all have the same number of columns"
     );
     Ok(names)
+}
+
+/// For a list of any length, where no count shows a line that is not one name.
+pub fn ensure_only_names(names: &[String]) -> Result<()> {
+    for (place, name) in names.iter().enumerate() {
+        // A title may stand above the heading.
+        let heads = place < 2 && (table::heads_names(name) || table::is_one_of(name, &HEADINGS));
+        let is_marked = ["# ", "* ", "• "].iter().any(|it| name.starts_with(it));
+        ensure!(!heads && !name.ends_with(':'), "{name:?} could be a heading or a label");
+        ensure!(!is_marked, "{name:?} begins as a comment or a bullet does");
+        ensure!(names.len() > 1 || !name.contains(','), "{name:?} could be one label or several");
+    }
+    Ok(())
 }
 
 /// Whether a line has more columns than a number and a name, though no table's separator. Names have

@@ -16,10 +16,13 @@ use anyhow::{Context, Result, anyhow, ensure};
 use self::tree::Keys;
 pub use self::tree::Tree;
 
+/// No file has so many classes, so no line is kept or dropped for the count's sake.
+const ANY_NUMBER: usize = u32::MAX as usize;
+
 /// The names that came with a model, and where they stand, in words.
 pub type Listed = (String, Tree);
 
-/// Those in `file`, or else those that came with the model, which must agree.
+/// The labels in `file`, or else those that came with the model, which must agree.
 pub fn choose(
     file: Option<&Path>,
     listed: &[Listed],
@@ -30,14 +33,7 @@ pub fn choose(
         Ok(names)
     };
     if let Some(file) = file {
-        return read(file, classes).and_then(counted).map(Some).map_err(|problem| {
-            anyhow!(
-                "cannot use the labels in `{}`: {problem:#}\n\
-                 hint: save one name a line as UTF-8, in the order of the model's scores, or give \
-                 a table's column the heading `name`. Names in a JSON list are taken just as they are",
-                file.display()
-            )
-        });
+        return read(file, classes).and_then(counted).map(Some).map_err(|it| unusable(file, it));
     }
     let mut chosen = None;
     for (place, tree) in listed {
@@ -54,6 +50,20 @@ pub fn choose(
         })?);
     }
     Ok(chosen)
+}
+
+/// However many there are, for a model that takes any labels.
+pub fn read_all(file: &Path) -> Result<Vec<String>> {
+    read(file, ANY_NUMBER).map_err(|it| unusable(file, it))
+}
+
+fn unusable(file: &Path, problem: anyhow::Error) -> anyhow::Error {
+    anyhow!(
+        "cannot use the labels in `{}`: {problem:#}\n\
+         hint: save one name a line as UTF-8, in the order of the model's scores, or give \
+         a table's column the heading `name`. Names in a JSON list are taken just as they are",
+        file.display()
+    )
 }
 
 fn read(file: &Path, classes: usize) -> Result<Vec<String>> {
@@ -80,6 +90,9 @@ fn read(file: &Path, classes: usize) -> Result<Vec<String>> {
         Some(names) => names,
         None => lines::read(whole, is_csv, classes)?,
     });
+    if classes == ANY_NUMBER {
+        lines::ensure_only_names(&names)?;
+    }
     let without_ids = names.iter().map(|name| {
         let (id, name) = name.split_once([' ', '\t', ':', ','])?;
         order::is_wordnet_id(id).then(|| name.trim().to_owned())

@@ -5,6 +5,14 @@ use super::tree::Tree;
 
 const MOST_DEPTH: usize = 16;
 
+impl Tree {
+    /// The list, tuple, set or map in JSON or Python that is all of the text.
+    pub fn literal(text: &str) -> Option<Self> {
+        let text = Some(text.trim()).filter(|it| it.starts_with(['[', '{', '(']))?;
+        Self::json(text).ok().or_else(|| parse(text))
+    }
+}
+
 /// `None` unless all of the text is one literal.
 pub fn parse(text: &str) -> Option<Tree> {
     let mut rest = Rest(text);

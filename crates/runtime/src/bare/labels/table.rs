@@ -32,7 +32,7 @@ impl Column<'_> {
     }
 }
 
-fn is_one_of(heading: &str, headings: &[&str]) -> bool {
+pub fn is_one_of(heading: &str, headings: &[&str]) -> bool {
     headings.contains(&&*heading.to_lowercase().replace(|it: char| !it.is_alphabetic(), ""))
 }
 

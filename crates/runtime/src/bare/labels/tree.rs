@@ -9,7 +9,6 @@ use serde_json::value::RawValue;
 use serde_saphyr::granit_parser::{Event, Parser};
 
 use super::order::{self, Numbers};
-use super::python;
 
 #[derive(Clone, Debug)]
 pub enum Tree {
@@ -91,12 +90,6 @@ impl Tree {
         items.retain(|document| !matches!(document, Self::Other(_)));
         ensure!(items.len() == 1, "it holds {} YAML documents", items.len());
         Ok(items.remove(0))
-    }
-
-    /// The list, tuple, set or map in JSON or Python that is all of the text.
-    pub fn literal(text: &str) -> Option<Self> {
-        let text = Some(text.trim()).filter(|it| it.starts_with(['[', '{', '(']))?;
-        Self::json(text).ok().or_else(|| python::parse(text))
     }
 
     /// The lists and maps under any of these keys.

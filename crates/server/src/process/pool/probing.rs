@@ -57,6 +57,11 @@ impl Pool {
         self.fault.get().map_or(Ok(()), |wrong| Err(wrong.clone().into()))
     }
 
+    /// How many of its workers are being probed.
+    pub fn in_probes(&self) -> usize {
+        self.in_probes.load(Relaxed)
+    }
+
     /// Leaves only workers that may take a job now, however late other threads are.
     pub(super) fn prepare_for_job(&self, idle: &mut VecDeque<Worker>) {
         let now = Instant::now();
@@ -89,6 +94,7 @@ impl Pool {
     }
 
     fn probe(&self, worker: Worker) {
+        (self.wake)();
         let (began, mut runner) = (Instant::now(), Runner::of(self.source.clone(), self.limits()));
         runner.worker = Some(worker);
         let result = (self.prober)(&mut runner);

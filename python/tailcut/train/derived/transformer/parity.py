@@ -17,10 +17,10 @@ PERCENT_KEPT = [100, 100, 100, 85, 85, 80, 70, 70, 60, 70, 60, 100]
 
 
 def network(
-    encoder: Encoder, blocks: list[tuple[str, Parameters]], model: Model
+    encoder: Encoder, served: list[tuple[str, Parameters]], model: Model
 ) -> onnx.ModelProto:
     """From `pixels` to `logits`. The encoder's head must read only tokens that have no patch."""
-    proto = writing.write(encoder, _blocks(encoder, blocks, model))
+    proto = writing.write(encoder, blocks(encoder, served, model))
     graph, image, logits = networks.opened(proto, model)
     graph.replace(image, "pixels")
     return networks.finish(graph, logits)
@@ -34,17 +34,17 @@ def _leading(stem: Stem, model: Model) -> int:
     return len(stem.places) - int((model.height // stem.side) * (model.width // stem.side))
 
 
-def _blocks(
-    encoder: Encoder, blocks: list[tuple[str, Parameters]], model: Model
+def blocks(
+    encoder: Encoder, served: list[tuple[str, Parameters]], model: Model
 ) -> Iterator[tuple[str, Parameters]]:
-    layers = [parameters for kind, parameters in blocks if kind == writing.LAYER]
+    layers = [parameters for kind, parameters in served if kind == writing.LAYER]
     percents = iter([PERCENT_KEPT[12 * (n + 1) // len(layers) - 1] for n in range(len(layers))])
     counts = np.arange(len(encoder.stem.places) + 1).clip(1)
     shared = {
         "biases": (writing.SHARPNESS * np.log(counts)).astype(np.float32),
         "leading": np.array([_leading(encoder.stem, model)]),
     }
-    for kind, parameters in blocks:
+    for kind, parameters in served:
         if kind == writing.STEM:
             yield writing.TILES, parameters | _tiles(encoder.stem, model)
         elif kind == writing.LAYER:

@@ -7,6 +7,7 @@
 mod runs;
 mod schedule;
 mod shape;
+mod widths;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -14,13 +15,17 @@ use std::time::Duration;
 use runs::Runs;
 pub use schedule::{Schedule, Timing};
 use shape::{EXPECTED, Shape};
+pub use widths::Width;
 
-use crate::{ParitySize, Role, SMALLER, SizeId};
+use super::tuning::QUIET;
+use crate::{ParitySize, Role, SMALLER, Scaling, SizeId};
 
 /// The samples that a median is taken from.
 const WINDOW: usize = 64;
-/// Fewer samples than this say too little to refuse a query on, or to call a job overdue.
+/// A version is timed after this many samples.
 const ENOUGH: u64 = 16;
+/// For hurried queries on busy servers this many will do, since the lower of two is no accident.
+const FEWEST: u64 = 2;
 /// A size that seemed to save no time gets another try after so many queries, until it has had so many.
 const RETRY_AFTER: u64 = 256;
 const RETRIES: u64 = 4;
@@ -113,12 +118,19 @@ pub struct Latency {
     /// Queries' times in seconds, without their queueing and with it.
     service: Gauge,
     response: Gauge,
+    /// Their runs with the quickest trip. A server knows how late a job has come, so what it is told
+    /// must not allow for that again.
+    started: Gauge,
     network: Window,
     timing: Option<Timing>,
     best_median: Option<Duration>,
     runs: Runs,
     quickest_trip: Option<Duration>,
     sizes: Vec<Size>,
+    /// Of the model, and of the parity model.
+    scalings: [Scaling; 2],
+    /// The recent share of its servers' lanes that are in use.
+    pub busy: f32,
 }
 
 /// The chance that one kind of job is unfinished some time after it was sent, on a healthy server.
@@ -150,11 +162,14 @@ impl Latency {
         Self {
             service: Gauge::default(),
             response: Gauge::default(),
+            started: Gauge::default(),
             network: Window::default(),
             timing: None,
             best_median: None,
             runs: Runs::default(),
             quickest_trip: None,
+            scalings: Default::default(),
+            busy: 0.0,
             sizes: sizes
                 .iter()
                 .map(|size| Size { expected: size.time, service: Gauge::default(), timed_at: 0 })
@@ -171,12 +186,22 @@ impl Latency {
             }
             return;
         }
-        self.network.push(sample.service().saturating_sub(sample.ran).as_secs_f32());
+        let trip = sample.service().saturating_sub(sample.ran);
+        self.network.push(trip.as_secs_f32());
+        self.started.record((sample.ran + self.quickest_trip.unwrap_or(trip)).as_secs_f32());
         self.response.record(sample.total.as_secs_f32());
         if self.service.record(sample.service().as_secs_f32()) && self.service.samples >= ENOUGH {
             let timing = self.fit();
             self.best_median = self.best_median.into_iter().chain([timing.median]).min();
             self.timing = Some(timing);
+        }
+    }
+
+    /// Goes by the first few samples, if so large a share of the lanes is `busy` that a guess does harm.
+    /// A query that is planned by one then misses several times as often as others (journal 4560).
+    pub fn fit_early(&mut self, busy: impl FnOnce() -> f32) {
+        if (FEWEST..ENOUGH).contains(&self.service.samples) && busy() > QUIET {
+            self.timing = Some(self.fit());
         }
     }
 
@@ -201,12 +226,13 @@ impl Latency {
         let median = Duration::from_micros((median * 1e6).round() as u64).max(GUESSED_TURN);
         Timing {
             measured: true,
-            quick: leaving(0.99),
+            quick: self.needed_from_start(0.99, 1),
             median,
             nearly_all: leaving(0.005),
             // Not from deeper in the tail, where the slow servers that we must recognise would be.
             overdue: median + 2 * leaving(0.05).saturating_sub(median).max(median / 20),
             turn: median,
+            width: Width::default(),
             round_trip: network(0.5),
             // Not the jitter alone: a network is slow when it is busy, and quicker heartbeats and
             // false alarms would make it busier.
@@ -214,8 +240,15 @@ impl Latency {
         }
     }
 
-    pub fn best_median(&self) -> Option<Duration> {
-        self.best_median
+    /// The time that a query must have left as it starts on so many lanes, to be late with this `chance`.
+    pub fn needed_from_start(&self, chance: f32, lanes: u8) -> Duration {
+        let median = self.started.median * self.time_share(Role::Model, lanes);
+        Duration::from_secs_f32(Curve { median, queries: &self.started }.time_leaving(chance))
+    }
+
+    /// On so many lanes.
+    pub fn best_median(&self, lanes: u8) -> Option<Duration> {
+        Some(self.best_median?.mul_f32(self.time_share(Role::Model, lanes)))
     }
 
     /// The run and the quickest trip hold even if a stall or a short pause of ours has spoilt the sample.
@@ -234,7 +267,7 @@ impl Latency {
         self.service.samples >= WINDOW as u64
     }
 
-    /// `None` until there are enough samples.
+    /// On one lane. `None` until there are enough samples.
     pub fn measured(&self, role: Role) -> Option<Timing> {
         let query = self.timing?;
         let Role::Parity(size) = role else { return Some(query) };
@@ -250,19 +283,39 @@ impl Latency {
         })
     }
 
+    /// The same on so many lanes.
+    pub fn measured_on(&self, lanes: u8, role: Role) -> Option<Timing> {
+        let timing = Timing { width: self.width(role, lanes), ..self.measured(role)? };
+        if timing.width.lanes == 1 {
+            return Some(timing);
+        }
+        let (Timing { quick, median, nearly_all, overdue, turn, .. }, share) =
+            (timing, self.time_share(role, lanes));
+        let [quick, median, nearly_all, overdue, turn] =
+            [quick, median, nearly_all, overdue, turn].map(|it| it.mul_f32(share));
+        Some(Timing { quick, median, nearly_all, overdue, turn, ..timing })
+    }
+
+    /// On the lanes that so much time calls for.
+    pub fn timing(&self, role: Role, allowed: Duration) -> Timing {
+        self.timing_on(self.lanes_for(allowed), role, allowed)
+    }
+
     /// Until there are enough samples, we guess that any job takes half of the time allowed. The
     /// first few do show how late is too late to start one, and how far away the servers are. Without
     /// that, every job on a slow network would seem to stall, and so none would ever be timed.
-    pub fn timing(&self, role: Role, allowed: Duration) -> Timing {
-        let quickest = || self.service.window.0.iter().copied().reduce(f32::min);
+    pub fn timing_on(&self, lanes: u8, role: Role, allowed: Duration) -> Timing {
+        let (scaling, times) = (self.scalings[0], self.service.window.0.iter());
+        let quickest = || times.map(|it| it / scaling.speedup(scaling.widest())).reduce(f32::min);
         let round_trip = self.quickest_trip.unwrap_or_default().min(allowed / 8);
-        self.measured(role).unwrap_or_else(|| Timing {
+        self.measured_on(lanes, role).unwrap_or_else(|| Timing {
             measured: false,
             quick: quickest().map_or(allowed.mul_f32(0.41), |it| Duration::from_secs_f32(0.9 * it)),
             median: allowed / 2,
             nearly_all: allowed.mul_f32(0.74),
             overdue: allowed.mul_f32(0.83),
             turn: GUESSED_TURN,
+            width: Width::default(),
             round_trip,
             grace: LEAST_GRACE,
         })
@@ -280,12 +333,13 @@ impl Latency {
         smaller.map(|other| other.service.median).fold(*expected, f32::max)
     }
 
-    /// `None` until there are enough samples.
-    pub fn curve(&self, role: Role) -> Option<Curve<'_>> {
-        let median = match role {
+    /// On so many lanes. `None` until there are enough samples.
+    pub fn curve(&self, role: Role, lanes: u8) -> Option<Curve<'_>> {
+        let alone = match role {
             Role::Model => self.response.median,
             Role::Parity(_) => self.cost(role) * self.service.median,
         };
+        let median = alone * self.time_share(role, lanes);
         self.timing.map(|_| Curve { median, queries: &self.response })
     }
 }
@@ -307,7 +361,7 @@ mod tests {
     }
 
     fn median_ms(latency: &Latency, role: Role) -> u32 {
-        (latency.curve(role).unwrap().median * 1e3).round() as u32
+        (latency.curve(role, 1).unwrap().median * 1e3).round() as u32
     }
 
     #[test]
@@ -318,7 +372,7 @@ mod tests {
             Role::Model,
             (0..5000).map(|n| if n % 50 == 49 { 64.0 } else { 32.0 }),
         );
-        let curve = latency.curve(Role::Model).unwrap();
+        let curve = latency.curve(Role::Model, 1).unwrap();
         for (ms, share) in [(30.0, 1.0), (35.0, 0.02), (60.0, 0.02), (70.0, 0.0)] {
             assert!((curve.unfinished(ms / 1e3) - share).abs() < 0.002, "at {ms} ms");
         }
@@ -331,7 +385,7 @@ mod tests {
         record(&mut latency, SMALL, [5.0]);
         record(&mut latency, Role::Model, (0..4000).map(|n| 10.0 + n as f32 / 400.0));
         assert_eq!((median_ms(&latency, Role::Model), median_ms(&latency, SMALL)), (20, 10));
-        assert!(latency.curve(Role::Model).unwrap().unfinished(0.021) < 0.002);
+        assert!(latency.curve(Role::Model, 1).unwrap().unfinished(0.021) < 0.002);
     }
 
     #[test]
@@ -370,6 +424,18 @@ mod tests {
         }
         record(&mut latency, SMALL, [6.0]);
         assert_eq!(median_ms(&latency, SMALL), 6);
+    }
+
+    #[test]
+    fn two_answers_can_time_a_version_and_cold_ones_are_soon_outweighed() {
+        let mut latency = latency();
+        let medians = [200.0, 150.0, 20.0, 20.0].map(|ms| {
+            record(&mut latency, Role::Model, [ms]);
+            latency.fit_early(|| 0.9);
+            latency.measured(Role::Model).map(|_| median_ms(&latency, Role::Model))
+        });
+        assert_eq!(medians, [None, Some(150), Some(150), Some(20)]);
+        assert_eq!(latency.best_median(1), None);
     }
 
     #[test]

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
+use super::Width;
 use crate::Time;
-use crate::frontend::plan::tuning::MOST_GAMBLED;
 use crate::protocol::Passing;
 
 /// Times from sending one kind of job to holding its output, less any queueing.
@@ -11,7 +11,7 @@ use crate::protocol::Passing;
 pub struct Timing {
     /// Whether all of this is more than a guess.
     pub measured: bool,
-    /// One job in a hundred is quicker.
+    /// One job in a hundred is quicker, even with the quickest trip.
     pub quick: Duration,
     pub median: Duration,
     /// 99.5% are done by then.
@@ -20,6 +20,8 @@ pub struct Timing {
     pub overdue: Duration,
     /// What one lane's worth of jobs ahead in a queue is taken to cost.
     pub turn: Duration,
+    /// The times above are on so many lanes.
+    pub width: Width,
     /// To a server and back, which the times above include.
     pub round_trip: Duration,
     /// How late a message can be before we wonder about its sender.
@@ -64,7 +66,7 @@ impl Schedule {
     /// How much longer than expected a job will queue, before it would sooner spend a round trip on
     /// another server, which may be as full. The cap is for long timeouts: a job counts as overdue only after its patience.
     pub fn patience(&self) -> Duration {
-        (self.slack / 5).min(4 * self.timing.median) + 2 * self.timing.round_trip
+        (self.slack / 5).min(4 * self.timing.median) + 3 * self.timing.round_trip
     }
 
     /// When a job that may queue for this long is no longer counted on.
@@ -76,13 +78,6 @@ impl Schedule {
     pub fn risky_wait(&self, now: Time) -> Duration {
         let even_odds = self.expires - self.timing.median;
         ((even_odds - (even_odds - self.safe_start) / 2) - now).max(self.safe_wait())
-    }
-
-    /// When a query gives up its own job for a smaller one. The more of those have been `used`, the
-    /// longer it takes its chance, so that the last go to the queries with the worst odds.
-    pub fn shrinks_at(&self, used: f32) -> Time {
-        let to_even_odds = (self.expires - self.timing.median) - self.safe_start;
-        self.safe_start + to_even_odds.mul_f32(MOST_GAMBLED * used.min(1.0).powi(3))
     }
 
     /// Whether it has so much time left that servers would let others [pass](Passing) its job.

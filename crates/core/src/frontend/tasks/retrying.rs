@@ -1,0 +1,139 @@
+//! A task that has lost a job gets another, waits to ask again, or is given up.
+
+use std::time::Duration;
+
+use super::task::{Reason, Task, WaitingFor};
+use super::timers::Timer;
+use super::{MAY_WAKE_WITHIN, Tasks};
+use crate::frontend::api::{Cause, Refusal};
+use crate::frontend::groups::Group;
+use crate::frontend::plan::Schedule;
+use crate::frontend::quarantine::Limit;
+use crate::frontend::servers::Flight;
+use crate::protocol::JobId;
+use crate::{Code, Time};
+
+/// A query that is refused a re-send asks again this often, for as long as it has time.
+const RETRY_EVERY: Duration = Duration::from_millis(100);
+
+impl<C: Code, T> Tasks<C, T> {
+    /// For a task that has lost a job or its cover. It gets another job, unless something that we
+    /// count on will answer it.
+    pub(super) fn try_again(&mut self, id: JobId, or_else: Refusal, now: Time) {
+        let Some(task) = self.table.get(&id) else { return };
+        let may_rebuild = task.may_rebuild;
+        let could_answer = |it: &Flight| !it.written_off && (it.role == task.role || may_rebuild);
+        // A reconstruction is no hope if its client may not have it.
+        let has_hope = self.flights_of(id).any(|(_, flight)| could_answer(flight))
+            || may_rebuild
+                && now >= self.can_run_again_until(id)
+                && self.group_of(id).is_some_and(Group::can_rebuild)
+                && (task.client.is_none() || self.reconstruction(id).is_some());
+        let task = &self.table[&id];
+        // One failure may be the server's fault, so every policy asks again.
+        let has_failed = !task.failed_on.is_empty();
+        let asks_again =
+            self.rules.resends || has_failed || task.retry.is_forced || task.awaits_renewal();
+        if !has_hope && asks_again && self.is_needed(id) {
+            let why =
+                if has_failed || task.had_trouble() { Reason::Trouble } else { Reason::Rejected };
+            if self.next_job(id, why, now).is_err() {
+                self.retry_later(id, now);
+            }
+        }
+        self.give_up_if_hopeless(id, or_else, now);
+    }
+
+    /// There was no server, no room or no re-send for a task whose other jobs may never end.
+    pub(super) fn retry_later(&mut self, id: JobId, now: Time) {
+        let task = self.table.get_mut(&id).filter(|it| it.retry.at <= now);
+        if let Some(task) = task {
+            task.retry.at = now + RETRY_EVERY;
+            self.timers.set(task.retry.at, Timer::Retry(id));
+        }
+    }
+
+    pub(super) fn retry(&mut self, id: JobId, now: Time) {
+        self.forget_rejections(id);
+        self.try_again(id, Refusal::Unavailable, now);
+    }
+
+    /// Lets the task ask the servers that rejected it again, since they may have room by now.
+    pub(super) fn forget_rejections(&mut self, id: JobId) {
+        if let Some(Task { tried, failed_on, rejections, priority, .. }) = self.table.get_mut(&id) {
+            *rejections *= usize::from(priority.yields());
+            tried.retain(|link| {
+                failed_on.contains(link) || self.cx.servers.flight(*link, id).is_some()
+            });
+        }
+    }
+
+    /// The task turns to its cover, or is refused if nothing could answer it.
+    pub(super) fn give_up_if_hopeless(&mut self, id: JobId, refusal: Refusal, now: Time) {
+        self.rebuild_if_due(id, now);
+        let Some(task) = self.table.get(&id) else { return };
+        if task.awaits_a_lane() || self.flights_of(id).next().is_some() {
+            return;
+        }
+        let (servers, bundle) = (&self.cx.servers, task.code.digest());
+        match task.group() {
+            Some(group) if task.role.is_parity() => self.dissolve(group, now),
+            Some(group) if task.client.is_some() && task.may_rebuild => {
+                // It has only its group left, and so cannot wait for that to fill.
+                if task.had_trouble() && !self.rules.is_blind {
+                    self.seal(group, now);
+                }
+                return;
+            }
+            _ if self.waits_for_copy(id) || self.may_share_an_output(id, now) => return,
+            _ if self.is_better_off_elsewhere(id, now) => {
+                return self.finish(
+                    id,
+                    Err(Refusal::Overloaded.because(Cause::StalledServer)),
+                    now,
+                );
+            }
+            _ if self.may_await_renewal(id, now) => return self.await_renewal(id, now),
+            _ if task.retry.is_forced
+                && (servers.holding(bundle) == 0 || servers.silent_share(bundle) == 1.0) =>
+            {
+                return self.retry_later(id, now);
+            }
+            _ => {}
+        }
+        self.refuse(id, refusal, now);
+    }
+
+    /// We have been without a server for so long that we may be the one who is cut off. A proxy takes an
+    /// `overloaded` call to another frontend, in the first half of its time. So no server must have reported it.
+    fn is_better_off_elsewhere(&self, id: JobId, now: Time) -> bool {
+        let task @ Task { schedule: Schedule { began, expires, .. }, .. } = &self.table[&id];
+        task.retry.is_forced
+            && task.is_from_a_proxy()
+            && self.limit_of(id, now) < Limit::OneServer
+            && self.cx.servers.have_other_frontends()
+            && self.cx.servers.holding(task.code.digest()) == 0
+            && (MAY_WAKE_WITHIN..(*expires - *began) / 2).contains(&(now - *began))
+    }
+
+    /// Whether it has no server, and its client would still have time to go elsewhere after the wait.
+    pub(super) fn may_await_renewal(&self, id: JobId, now: Time) -> bool {
+        let Task { code, schedule, .. } = &self.table[&id];
+        now < self.renewal_due
+            && self.renewal_due < schedule.safe_start
+            && self.cx.servers.holding(code.digest()) == 0
+    }
+
+    pub(super) fn await_renewal(&mut self, id: JobId, now: Time) {
+        self.table.entry(id).and_modify(|it| it.waiting_for = WaitingFor::Renewal);
+        self.retry_later(id, now);
+    }
+
+    pub fn stop_awaiting_renewal(&mut self, now: Time) {
+        self.renewal_due = now;
+        let waiting = self.table.iter().filter(|(_, task)| task.awaits_renewal());
+        for id in Vec::from_iter(waiting.map(|(&id, _)| id)) {
+            self.refuse(id, Refusal::Unavailable, now);
+        }
+    }
+}
