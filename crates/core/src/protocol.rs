@@ -26,10 +26,12 @@ pub struct Version(pub u8);
 impl Version {
     /// The version that release 0.5 speaks.
     pub const V6: Self = Self(6);
+    /// The version that release 0.6 speaks.
     pub const V7: Self = Self(7);
+    pub const V8: Self = Self(8);
 
     pub const OLDEST: Self = Self::V6;
-    pub const NEWEST: Self = Self::V7;
+    pub const NEWEST: Self = Self::V8;
 }
 
 /// The SHA-256 that names a bundle by its content.
@@ -197,9 +199,9 @@ pub struct Job<I> {
     pub start_by: Time,
     /// If it is expected to queue for longer than this, the frontend would sooner try another server.
     pub patience: Duration,
-    /// The lanes that it is to hold, if its server can share it among so many. Version 6 has 1.
+    /// The lanes that it is to hold, if its server can share it among so many. Before version 8 it is 1.
     pub width: u8,
-    /// From then on it is short of time, and may also use lanes that are idle. In version 6 it never does.
+    /// From then on it is short of time, and may also use lanes that are idle. Before version 8 it never does.
     pub borrows_at: Option<Time>,
     /// Redundant work: a parity query or a second copy. It counts against the spare capacity.
     pub extra: bool,
@@ -428,7 +430,7 @@ pub enum Update<O> {
     Heartbeat,
 }
 
-/// How a job was shared among its server's lanes. In version 6 none is.
+/// How a job was shared among its server's lanes. Before version 8 none is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Sharing {
     /// The most lanes that such a job can have there.

@@ -4,7 +4,7 @@
 //! many bytes follow. So decoding allocates no more than it was sent.
 //!
 //! A released [`Version`]'s bytes never change, and `tests/versions.rs` pins them. So a new field is
-//! written and read only `if version >= Version::V7`, say, and decodes to what the older release did
+//! written and read only `if version >= Version::V8`, say, and decodes to what the older release did
 //! without it. A new message takes a tag that no release has used, and names its first version in
 //! [`Encode::since`].
 
@@ -93,7 +93,7 @@ impl<I: AsRef<[u8]>> Encode for ToServer<I> {
                     out.put_u64_le(until.as_nanos());
                     out.put_u64_le(owner);
                 }
-                if version >= Version::V7 {
+                if version >= Version::V8 {
                     out.put_u8(job.width);
                     out.put_u8(job.borrows_at.is_some().into());
                     job.borrows_at.into_iter().for_each(|at| out.put_u64_le(at.as_nanos()));
@@ -186,8 +186,8 @@ impl Decode for ToServer<Bytes> {
                 } else {
                     None
                 },
-                width: if version >= Version::V7 { rest.try_get_u8()? } else { 1 },
-                borrows_at: if version >= Version::V7 && get_flag(rest)? {
+                width: if version >= Version::V8 { rest.try_get_u8()? } else { 1 },
+                borrows_at: if version >= Version::V8 && get_flag(rest)? {
                     Some(Time::from_nanos(rest.try_get_u64_le()?))
                 } else {
                     None
@@ -248,6 +248,8 @@ impl Encode for ToFrontend<Output> {
                         RanOn::Cpu => 1,
                         RanOn::CpuAfterFailure => 2,
                     });
+                }
+                if version >= Version::V8 {
                     out.put_u8(sharing.widest);
                     out.put_u16_le(sharing.more_lanes);
                     out.put_u16_le(sharing.saved_percent);
@@ -325,7 +327,7 @@ impl Decode for ToFrontend<Output> {
                     2 => RanOn::CpuAfterFailure,
                     _ => return Err(LinkError::Malformed),
                 },
-                sharing: if version >= Version::V7 { get_sharing(rest)? } else { Sharing::NONE },
+                sharing: if version >= Version::V8 { get_sharing(rest)? } else { Sharing::NONE },
                 output: get_output(tag == DONE_WITH_OTHERS, rest)?,
             },
             COLLECTED => Update::Collected {

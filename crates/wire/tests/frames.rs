@@ -233,7 +233,7 @@ proptest! {
             }
         }
         for length in 0..=frame.len() {
-            for version in [Version::OLDEST, Version::NEWEST] {
+            for version in (Version::OLDEST.0..=Version::NEWEST.0).map(Version) {
                 check::<Request>(version, &frame[..length]);
                 check::<Reply>(version, &frame[..length]);
             }

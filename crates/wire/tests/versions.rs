@@ -22,6 +22,7 @@ const HEARTBEAT: &str = "LOAD  06";
 const LOAD: &str = "0100 02 03 00 fc 01 0500000000000000 0600 01";
 const OFFER_6: &str = "0600 00 00  06";
 const OFFER_7: &str = "0700 00 00  06";
+const OFFER_8: &str = "0800 00 00  06";
 const BUNDLE: Digest = Digest([0xab; 32]);
 
 fn hex(text: &str) -> Vec<u8> {
@@ -33,8 +34,12 @@ fn hex(text: &str) -> Vec<u8> {
 
 /// Decodes version 6's bytes, and checks that they encode as they were.
 fn old<M: Decode + Encode>(text: &str) -> M {
-    let (message, mut again) = (M::decode(Version::V6, &hex(text)).unwrap(), Vec::new());
-    message.encode(Version::V6, &mut again);
+    read(Version::V6, text)
+}
+
+fn read<M: Decode + Encode>(version: Version, text: &str) -> M {
+    let (message, mut again) = (M::decode(version, &hex(text)).unwrap(), Vec::new());
+    message.encode(version, &mut again);
     assert_eq!(again, hex(text));
     message
 }
@@ -142,6 +147,55 @@ fn version_6_hears_nothing_of_files() {
             reply(new.clone()).encode(version, &mut bytes);
             assert_eq!(Reply::decode(version, &bytes).unwrap().update, heard);
         }
+    }
+}
+
+#[test]
+fn a_job_has_a_width_only_from_version_8() {
+    let times = "0100000000000000 0200000000000000 0300000000000000";
+    let run =
+        |lanes| format!("01 0700000000000000 DIGEST 00 {times} 00 00 00 SEVEN 00 00 {lanes} 0809");
+    let wide: Request = read(Version::V8, &run("03 01 0400000000000000"));
+    let mut bytes = Vec::new();
+    wide.encode(Version::V7, &mut bytes);
+    assert_eq!(bytes, hex(&run("")));
+
+    for (request, expected) in [(wide, (3, Some(4))), (read(Version::V7, &run("")), (1, None))] {
+        let Request::Run(job) = request else { panic!("{request:?}") };
+        assert_eq!((job.width, job.borrows_at.map(|at| at.as_nanos())), expected);
+        assert_eq!(job.input[..], [8, 9]);
+    }
+}
+
+#[test]
+fn an_output_says_how_it_was_shared_only_from_version_8() {
+    let times = "0000000000000000 0000000000000000";
+    let text = |sharing| format!("LOAD  0f 0700000000000000 DIGEST {times} 02 {sharing} OUTPUT");
+    let done = |sharing| {
+        let (job, ran_on, (queued, ran)) = (JobId(7), RanOn::CpuAfterFailure, Default::default());
+        reply(Update::Done { job, bundle: BUNDLE, output: output(), queued, ran, ran_on, sharing })
+    };
+    let shared = done(Sharing { widest: 3, more_lanes: 4, saved_percent: 5 });
+    assert_eq!(read::<Reply>(Version::V8, &text("03 0400 0500")), shared);
+    assert_eq!(read::<Reply>(Version::V7, &text("")), done(Sharing::NONE));
+    let mut bytes = Vec::new();
+    shared.encode(Version::V7, &mut bytes);
+    assert_eq!(bytes, hex(&text("")));
+}
+
+#[test]
+fn what_version_7_added_keeps_its_bytes() {
+    let class = Class { id: 4, is_bit_exact: true, takes_files: true };
+    let undecodable = Update::Dropped { job: JobId(7), why: DropReason::Undecodable };
+    for version in (Version::V7.0..=Version::NEWEST.0).map(Version) {
+        let update = |text| read::<Reply>(version, text).update;
+        assert_eq!(update("LOAD  38 0400000000000000 01"), Update::Class(class));
+        assert_eq!(update("LOAD  05 0700000000000000 09"), undecodable);
+
+        let openings =
+            "0500000000000000 0600 01  0700000000000000 0800 00  0900000000000000 0a00 00";
+        let Reply { load, .. } = read(version, &format!("0100 02 03 00 fc 03 {openings}  06"));
+        assert_eq!(load.yielding.unwrap().map(|it| it.room), [8, 10]);
     }
 }
 
@@ -270,17 +324,22 @@ fn converse<M: Decode>(
 }
 
 #[test]
-fn a_frontend_speaks_version_6_to_a_server_of_the_previous_release() {
-    let script = said(5, &[OFFER_6, SERVING]);
-    let (heard, wrote) = converse::<Reply>(Link::dialled, script, old::<Request>(CANCEL)).unwrap();
-    assert_eq!((heard, wrote), (vec![old(SERVING)], said(6, &[CANCEL])));
+fn a_frontend_speaks_the_newest_version_of_an_earlier_releases_server() {
+    for (newest, offer) in [(6, OFFER_6), (7, OFFER_7)] {
+        let script = said(newest - 1, &[offer, SERVING]);
+        let (heard, wrote) =
+            converse::<Reply>(Link::dialled, script, old::<Request>(CANCEL)).unwrap();
+        assert_eq!((heard, wrote), (vec![old(SERVING)], said(newest, &[CANCEL])));
+    }
 }
 
 #[test]
-fn a_server_speaks_version_6_to_a_frontend_of_the_previous_release() {
-    let (_, wrote) =
-        converse::<Request>(Link::accepted, said(6, &[]), old::<Reply>(SERVING)).unwrap();
-    assert_eq!(wrote, said(6, &[OFFER_7, SERVING]));
+fn a_server_takes_the_version_of_an_earlier_releases_frontend() {
+    for chosen in [6, 7] {
+        let (_, wrote) =
+            converse::<Request>(Link::accepted, said(chosen, &[]), old::<Reply>(SERVING)).unwrap();
+        assert_eq!(wrote, said(6, &[OFFER_8, SERVING]));
+    }
 }
 
 #[test]
