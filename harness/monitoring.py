@@ -26,11 +26,15 @@ def is_ready(address: str, path="/v2/health/ready") -> bool:
     return True
 
 
-def metrics_addresses(fleet, kind: str) -> list[str]:
-    """Of each "server" or each "frontend"."""
+def nodes_of(fleet, kind: str) -> list[dict]:
+    """What `status` says of each "server" or each "frontend"."""
     status = [TAILCUT, "status", "--json", "--store", fleet.description["store"]]
     nodes = json.loads(subprocess.check_output(status))["nodes"]
-    return [node["metrics"] for node in nodes if node["kind"] == kind]
+    return [node for node in nodes if node["kind"] == kind]
+
+
+def metrics_addresses(fleet, kind: str) -> list[str]:
+    return [node["metrics"] for node in nodes_of(fleet, kind)]
 
 
 def metric(address: str, name: str, **labels) -> float:

@@ -6,8 +6,8 @@ import numpy as np
 
 from clients import Triton
 from fleets import TAILCUT, wait_until
+from freezing import SLOW_MODEL, while_freezing
 from monitoring import log_lines, metric
-from test_stalls import SLOW_MODEL, while_freezing
 
 ROWS = 1000
 
@@ -24,7 +24,7 @@ def test_shifted_inputs_stop_reconstructions_until_they_are_back(start_fleet, im
         return answer.parameters["row_kinds"].split(",")
 
     def kinds_under_a_freeze(images, servers=1) -> set[str]:
-        return set(while_freezing(fleet.pids("servers")[:servers], lambda: send(images)))
+        return set(while_freezing(fleet, lambda: send(images), ROWS, servers))
 
     def read(name):
         return metric(fleet.http, f"tailcut_{name}", model="fashion", version="1")
@@ -51,4 +51,4 @@ def test_shifted_inputs_stop_reconstructions_until_they_are_back(start_fleet, im
 
     wait_until(lambda: send(images) and not read("reconstructions_withheld"), "them to resume")
     assert logged("resumed serving reconstructions")
-    wait_until(lambda: "reconstructed" in kinds_under_a_freeze(images), "a reconstruction")
+    assert "reconstructed" in kinds_under_a_freeze(images)

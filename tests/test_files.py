@@ -203,12 +203,13 @@ def test_a_probe_finds_that_workers_have_begun_to_misread_files(deployed):
 
 
 def test_groups_of_files_are_rebuilt_as_their_rows_would_be(tmp_path):
-    """The checker computes each reconstruction again from the photos. The fleet is too busy to run
-    every query twice, and the deadline too short to run one again."""
+    """The checker computes each reconstruction again from the photos. Every query is in a group,
+    and the deadline is too short to run one again."""
     (tmp_path / "photos").mkdir()
     for number, file in enumerate([*TRAVELLING.values(), STAYING["far longer than its pixels"]]):
         (tmp_path / f"photos/{number}.jpg").write_bytes(file)
-    stalls = '{ kind = "stalls", share = 0.05, median_ms = 300, sigma = 0.1 }'
+    stalls = '{ kind = "stalls", share = 0.1, median_ms = 300, sigma = 0.1 }'
     file = workload(tmp_path, stalls, duration_s=4, deadline_ms=360, median_ms=200)
     flags = ["--bundle", mirror(tmp_path / "bundle"), "--photos", "--data", tmp_path / "photos"]
-    wait_until(lambda: checked("bench", file, *flags)["reconstructed"], "a reconstruction")
+    summary = checked("bench", file, *flags, "--policy=coded", "--set", "traffic.qps=[[0, 150]]")
+    assert summary["reconstructed"] > 0

@@ -7,9 +7,9 @@ from PIL import Image
 
 from clients import Triton
 from fleets import DEMO_BUNDLE
+from freezing import SLOW_MODEL, while_freezing
 from monitoring import metric
 from test_outputs import tailcut
-from test_stalls import SLOW_MODEL, first_rebuilt, while_freezing
 
 
 @pytest.fixture(scope="module")
@@ -41,10 +41,7 @@ def test_it_gets_no_parity_unless_the_floor_is_lowered(start_fleet, useless, ima
         with Triton(fleet, "grpc") as triton:
             return triton.infer(images[:8], parameters={"allow_partial": True})
 
-    if is_coded := bool(floor):
-        first_rebuilt(fleet, ask)
-    else:
-        for pid in fleet.pids("servers")[:2]:
-            assert "reconstructed" not in while_freezing([pid], ask).parameters["row_kinds"]
+    is_coded, answer = bool(floor), while_freezing(fleet, ask, rows=8)
+    assert ("reconstructed" in answer.parameters["row_kinds"]) == is_coded
     assert (metric(fleet.http, "tailcut_groups_total") > 0) == is_coded
     assert metric(fleet.http, "tailcut_reconstructions_withheld") == (not is_coded)

@@ -16,9 +16,9 @@ import yaml
 from clients import INFER, Triton, good_traffic, json_request, request
 from debian import prometheus_program
 from fleets import ROOT, SECOND, TAILCUT, copy_of, wait_until
+from freezing import SLOW_MODEL, while_freezing
 from monitoring import get, metric, metrics_addresses, watching
 from operators import Operator
-from test_stalls import SLOW_MODEL, while_freezing
 
 MONITORING = ROOT / "deploy/monitoring"
 RULES = yaml.safe_load((MONITORING / "alerts.yml").read_text())["groups"][0]["rules"]
@@ -74,8 +74,9 @@ def test_the_counts_are_what_clients_were_told(start_fleet, images):
         told.update(answer.parameters["row_kinds"].split(","))
 
     ask()
-    for pid, exact_only in zip(fleet.pids("servers"), [False, False, True], strict=False):
-        while_freezing([pid], lambda exact_only=exact_only: ask(exact_only=exact_only))
+    for exact_only in False, True:
+        while_freezing(fleet, lambda exact_only=exact_only: ask(exact_only=exact_only), rows=16)
+    assert told["reconstructed"]
     assert request(fleet, INFER, json_request(images[:2], {"timeout": 1}))[0] == 504
     told["refused"] += 2
     assert request(fleet, INFER, "{")[0] == 400

@@ -17,11 +17,11 @@ from tritonclient.utils import InferenceServerException
 import variants
 from clients import INFER, TRANSPORTS, Triton, json_request, request
 from fleets import ROOT, TAILCUT, wait_until
+from freezing import SLOW_MODEL, while_freezing
 from linear_bundle import Linear, random_pixels
 from nodes import Nodes
 from tailcut.client import Client
 from test_bench import checked, workload
-from test_stalls import SLOW_MODEL, first_rebuilt, while_freezing
 from variants import EVERY_KIND, UNIT_VECTOR, WITH_ROWS, assert_same, constant, ending_in, node
 
 TAGS = ["red", "green", "blue"]
@@ -109,7 +109,8 @@ def test_a_tagger_is_rebuilt_as_tags(start_fleet, photos, tmp_path, activation, 
 
     with Client(fleet.http, "tagger", input="image", deadline=2.4) as client:
         ask = partial(client.infer, batch, allow_partial=True)
-        rebuilt, pid = first_rebuilt(fleet, ask)
+        rebuilt = while_freezing(fleet, ask, len(batch))
+        assert "reconstructed" in rebuilt.parameters["row_kinds"]
         assert list(rebuilt.outputs) == ["scores"]
         scores = rebuilt.scores[~np.isnan(rebuilt.scores[:, 0])]
         if activation == "Sigmoid":
@@ -117,7 +118,7 @@ def test_a_tagger_is_rebuilt_as_tags(start_fleet, photos, tmp_path, activation, 
         has_tag = scores > (0.5 if activation == "Sigmoid" else 0)
         assert (has_tag == (shares > 0.5)[~np.isnan(rebuilt.scores[:, 0])]).all()
 
-        by_name = while_freezing([pid], partial(ask, outputs=["scores", "embedding"]))
+        by_name = while_freezing(fleet, partial(ask, outputs=["scores", "embedding"]), len(batch))
         kinds = np.array(by_name.parameters["row_kinds"].split(","))
         assert "reconstructed" not in kinds
         answered = by_name.outputs["embedding"][kinds == "exact"]
@@ -140,7 +141,7 @@ def test_an_embedding_is_served_exact_only_and_train_says_so(start_fleet, tmp_pa
         with Triton(fleet, "grpc") as triton:
             return triton.infer(images[:8], parameters={"allow_partial": True})
 
-    answer = while_freezing(fleet.pids("servers")[:1], ask)
+    answer = while_freezing(fleet, ask, rows=8)
     kinds = np.array(answer.parameters["row_kinds"].split(","))
     assert "reconstructed" not in kinds
     expected = variants.run(model, images[:8])["scores"]

@@ -24,52 +24,25 @@ from clients import (
     request,
 )
 from fleets import frozen, wait_until
-
-# Kestrel's proportions, slowed down so that a busy machine changes nothing. A server that freezes
-# after `TOO_LATE_TO_RESEND_S` leaves no time to run its query again, so only parity can help.
-SLOW_MODEL = {"median_ms": 1600, "deadline_ms": 2400}
-TOO_LATE_TO_RESEND_S = 0.9
+from freezing import SLOW_MODEL, while_freezing
 
 
-def while_freezing(pids, ask):
-    """Calls `ask`, and freezes the servers `pids` while they work on it."""
-    with ThreadPoolExecutor() as pool:
-        asking = pool.submit(ask)
-        time.sleep(TOO_LATE_TO_RESEND_S)
-        with frozen(*pids):
-            return asking.result()
-
-
-def first_rebuilt(fleet, ask):
-    """Freezes each server in turn until `ask` gets a reconstruction. Returns it and that pid."""
-    for pid in 2 * fleet.pids("servers"):
-        answer = while_freezing([pid], ask)
-        if "reconstructed" in answer.parameters["row_kinds"]:
-            return answer, pid
-    pytest.fail("no freeze led to a reconstruction")
-
-
-def first_disturbed(fleet, transport, batch, oracle, **parameters):
-    """Freezes each server in turn until one held a row, and returns that answer and its marks."""
-
-    def ask():
-        with Triton(fleet, transport) as triton:
-            return triton.infer(batch, parameters=parameters)
-
-    for pid in fleet.pids("servers"):
-        answer = while_freezing([pid], ask)
-        kinds = np.array(answer.parameters["row_kinds"].split(","))
-        oracle.check_exact(batch[kinds == "exact"], answer.scores[kinds == "exact"])
-        if answer.parameters["kind"] != "exact":
-            return answer, kinds
-    pytest.fail("no frozen server held a row")
+def disturbed(fleet, transport, batch, oracle, **parameters):
+    """The answer and its rows' kinds, with a server frozen that holds a row."""
+    with Triton(fleet, transport) as triton:
+        ask = partial(triton.infer, batch, parameters=parameters)
+        answer = while_freezing(fleet, ask, len(batch))
+    kinds = np.array(answer.parameters["row_kinds"].split(","))
+    oracle.check_exact(batch[kinds == "exact"], answer.scores[kinds == "exact"])
+    return answer, kinds
 
 
 def test_a_frozen_server_costs_no_copy_of_a_new_input_its_answer(start_fleet, images):
     fleet = start_fleet(**SLOW_MODEL)
     for turn, pid in enumerate(fleet.pids("servers")):
-        query = json_request(images[[turn] * 4])
-        assert while_freezing([pid], partial(request, fleet, INFER, query))[0] == 200
+        ask = partial(request, fleet, INFER, json_request(images[[turn] * 4]))
+        # A new input is held to three servers, so its four copies have three jobs.
+        assert while_freezing(fleet, ask, rows=3, among=[pid])[0] == 200
 
 
 @pytest.mark.parametrize("transport", TRANSPORTS)
@@ -79,7 +52,10 @@ def test_a_frozen_server_gives_a_marked_reconstruction(
 ):
     # Clear cases, so that any fair code gets the label right.
     batch = images[oracle.scores(images[:200]).max(axis=1).argsort()[np.negative(ranks)]]
-    answer, kinds = first_disturbed(start_fleet(**SLOW_MODEL), transport, batch, oracle)
+    fleet = start_fleet(**SLOW_MODEL)
+    # Once an input has been answered, each of its copies has a job of its own.
+    assert request(fleet, INFER, json_request(batch[:1], {"timeout": 20_000_000}))[0] == 200
+    answer, kinds = disturbed(fleet, transport, batch, oracle)
 
     marks = answer.parameters
     [row] = np.flatnonzero(kinds == "reconstructed")
@@ -91,45 +67,49 @@ def test_a_frozen_server_gives_a_marked_reconstruction(
 
 
 def test_a_reconstructed_photo_is_marked(start_fleet, images):
-    fleet, photo = start_fleet(**SLOW_MODEL), io.BytesIO()
-    Image.fromarray(images[0, 0]).save(photo, "PNG")
+    fleet, photos = start_fleet(**SLOW_MODEL), [io.BytesIO() for _ in range(4)]
+    for [image], photo in zip(images, photos, strict=False):
+        Image.fromarray(image).save(photo, "PNG")
 
     def ask():
         with ThreadPoolExecutor(4) as pool:
-            return list(pool.map(lambda _: request(fleet, "/classify", photo.getvalue()), range(4)))
+            return list(pool.map(lambda it: request(fleet, "/classify", it.getvalue()), photos))
 
-    answers = (answer for pid in fleet.pids("servers") for answer in while_freezing([pid], ask))
-    status, body = next(answer for answer in answers if answer[1].get("kind") != "exact")
+    answers = while_freezing(fleet, ask, rows=4)
+    [(status, body)] = (answer for answer in answers if answer[1].get("kind") != "exact")
     assert (status, body["kind"]) == (200, "reconstructed")
     assert body["group"] and 0 <= body["confidence"] <= 1 and body["labels"]
 
 
 @pytest.mark.parametrize("transport", TRANSPORTS)
 def test_a_refused_row_is_never_a_guess(start_fleet, images, oracle, transport):
-    fleet, batch = start_fleet(**SLOW_MODEL, lanes=1), images[:4]
-    answer, kinds = first_disturbed(
-        fleet, transport, batch, oracle, exact_only=True, allow_partial=True
-    )
+    def ask(**parameters):
+        # Each server gets one row, so no lane is free for a second copy.
+        fleet = start_fleet(**SLOW_MODEL, lanes=1)
+        batch = images[: len(fleet.pids("servers"))]
+        return disturbed(fleet, transport, batch, oracle, exact_only=True, **parameters)
+
+    answer, kinds = ask(allow_partial=True)
     assert answer.parameters["kind"] == "partial" and set(kinds) == {"exact", "refused"}
     assert np.isnan(answer.scores[kinds == "refused"]).all()
     reasons = np.array(answer.parameters["row_reasons"].split(","))
     assert ((reasons != "") == (kinds == "refused")).all()
 
-    with pytest.raises(InferenceServerException, match="of 4 rows were refused.*allow_partial"):
-        first_disturbed(fleet, transport, batch, oracle, exact_only=True)
+    with pytest.raises(InferenceServerException, match="of 5 rows were refused.*allow_partial"):
+        ask()
 
 
 def test_min_confidence_turns_a_reconstruction_into_a_refusal(start_fleet, oracle):
     noise = np.random.default_rng(1).integers(0, 256, (4, 1, 28, 28), np.uint8)
     fleet = start_fleet(**SLOW_MODEL)
-    _, kinds = first_disturbed(fleet, "http", noise, oracle, min_confidence=1, allow_partial=True)
+    _, kinds = disturbed(fleet, "http", noise, oracle, min_confidence=1, allow_partial=True)
     assert set(kinds) == {"exact", "refused"}
 
 
 def test_losing_every_server_gives_refusals(start_fleet, images):
     fleet = start_fleet(**SLOW_MODEL)
     servers, query = fleet.pids("servers"), json_request(images[:4])
-    status, body = while_freezing(servers, lambda: request(fleet, INFER, query))
+    status, body = while_freezing(fleet, partial(request, fleet, INFER, query), 4, len(servers))
     assert (status, body["reason"]) == (504, "deadline")
 
     for pid in servers:

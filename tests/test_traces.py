@@ -10,8 +10,9 @@ from opentelemetry.proto.collector.trace.v1.trace_service_pb2 import ExportTrace
 
 from clients import INFER, TRANSPORTS, Triton, good_traffic, json_request, request
 from fleets import DEMO_BUNDLE, wait_until
+from freezing import SLOW_MODEL
 from monitoring import log_lines
-from test_stalls import SLOW_MODEL, first_disturbed
+from test_stalls import disturbed
 
 TRACE, CALLER = "0af7651916cd43dd8448eb211c80319c", "b7ad6b7169203331"
 
@@ -47,9 +48,7 @@ def attributes(span) -> dict:
 
 
 def test_a_reconstruction_is_traced_with_its_group(start_fleet, collector, images, oracle):
-    answer, _ = first_disturbed(
-        start_fleet(**SLOW_MODEL, trace_share=0), "http", images[:4], oracle
-    )
+    answer, _ = disturbed(start_fleet(**SLOW_MODEL, trace_share=0), "http", images[:4], oracle)
     spans = wait_until(lambda: collector.spans, "a trace")
 
     [query] = [span for span in spans if span.name == "query"]
