@@ -161,12 +161,13 @@ def test_a_frontend_that_was_away_hears_of_an_undeploy(nodes, shoes, images):
 
 
 def test_a_cache_keeps_only_the_last_few_bundles(nodes, tmp_path):
-    for version in "12345":
+    for version in "123456":
         nodes.run("deploy", copy_of(DEMO_BUNDLE, tmp_path / version, version=version))
     nodes.server().ready()
-    for version in "2345":
+    for version in "23456":
         nodes.run("rollout", "start", version, "--hold-s=0")
-    latest = {digest_of(tmp_path / version) for version in "345"} | {".processes"}
+    # The serving one, the one that a rollback would load, and two spares.
+    latest = {digest_of(tmp_path / version) for version in "3456"} | {".processes"}
     wait_until(lambda: {it.name for it in (tmp_path / "cache").iterdir()} == latest, "a sweep")
 
 

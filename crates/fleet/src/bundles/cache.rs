@@ -14,7 +14,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 use std::time::{Duration, Instant, SystemTime};
 
-/// Unused bundles that are kept, so that a rollback needs no download.
+/// Unused bundles that are kept, for a node that is restarting or a model that comes back.
 const SPARE: usize = 2;
 /// In each bundle's folder, with the time of its last use. A folder without one is never removed.
 const LOCK_FILE: &str = ".in-use";

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::watch;
-use tokio::task::spawn_blocking;
+use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{Instant, MissedTickBehavior, sleep, sleep_until};
 
 use super::context::{Applied, Context, publish};
@@ -33,6 +33,8 @@ pub struct Follower {
     loader: Arc<Loader>,
     view: View,
     loads: Loads,
+    /// By digest, the tasks that keep in the cache what a withdrawal would load.
+    fallbacks: BTreeMap<String, JoinSet<()>>,
     /// By model.
     served: BTreeMap<String, Served>,
     /// At a frontend, every model that it has served. Their queries are refused until it does again.
@@ -54,7 +56,8 @@ enum Joining {
 
 impl Follower {
     pub fn new(loader: Loader) -> Self {
-        let (view, loads, served, offered, trials, in_flight, sweeps) = Default::default();
+        let (view, loads, fallbacks, served, offered, trials, in_flight, sweeps) =
+            Default::default();
         let (context, loader) = (loader.context.clone(), Arc::new(loader));
         let (life, joining) = (rand::random(), Joining::NothingToServe);
         Self {
@@ -63,6 +66,7 @@ impl Follower {
             loader,
             view,
             loads,
+            fallbacks,
             served,
             offered,
             trials,
@@ -89,7 +93,11 @@ impl Follower {
             let is_finishing = !self.context.report.borrow().finishing.is_empty();
             tokio::select! {
                 Ok(()) = view.changed() => self.adopt(view.borrow_and_update().clone()),
-                () = self.loader.tried.notified() => {}
+                () = self.loader.tried.notified() => {
+                    if !self.loader.need_room.lock().unwrap().is_empty() {
+                        self.load_live_versions();
+                    }
+                }
                 Some(()) = self.joining.is_overdue() => {}
                 () = sleep(LOOK_FOR_LAST_REQUEST_EVERY), if is_finishing => {
                     self.report();
@@ -127,6 +135,7 @@ impl Follower {
         self.trials.follow(self.view.models.values());
         self.in_flight.follow(self.view.models.values());
         self.load_live_versions();
+        self.cache_fallbacks();
         self.sweep_cache();
     }
 
@@ -140,7 +149,9 @@ impl Follower {
             self.view.models.values().partition(|model| self.holds(model));
         here.sort_by_key(|model| model.rank);
         let digest = |version: &Version| version.digest.clone();
-        let standing = |model| self.view.standing(model);
+        let crowding = self.crowding_out_replacements();
+        let standing =
+            |model| self.view.standing(model).filter(|it| !crowding.contains(&it.digest));
         let live = here.iter().copied().flat_map(standing);
         let elsewhere = elsewhere.into_iter().flat_map(standing);
         let fallbacks = here.iter().filter_map(|model| model.fallback());
@@ -172,6 +183,31 @@ impl Follower {
         let live =
             here.iter().flat_map(|model| standing(model).map(|it| (it, is_urgent(model, it))));
         self.loads.hold(&self.loader, live);
+    }
+
+    /// The digests of the withdrawn versions that must go at once, since their replacements need the
+    /// memory. Their queries are refused until those have loaded.
+    fn crowding_out_replacements(&self) -> BTreeSet<String> {
+        let pair = |model: &Model| {
+            Some((
+                model.replacement()?.digest.clone(),
+                model.versions[&model.current].digest.clone(),
+            ))
+        };
+        let withdrawn = BTreeMap::from_iter(self.models().filter_map(pair));
+        let mut need_room = self.loader.need_room.lock().unwrap();
+        need_room.retain(|it| withdrawn.contains_key(it));
+        need_room.iter().map(|it| withdrawn[it].clone()).collect()
+    }
+
+    fn cache_fallbacks(&mut self) {
+        let mut before = std::mem::take(&mut self.fallbacks);
+        let here = self.models().filter(|model| self.holds(model));
+        let keep = |version: &Version| {
+            let start = || JoinSet::from_iter([self.loader.clone().keep_cached(version.clone())]);
+            (version.digest.clone(), before.remove(&version.digest).unwrap_or_else(start))
+        };
+        self.fallbacks = here.filter_map(Model::way_back).map(keep).collect();
     }
 
     fn sweep_cache(&self) {

@@ -33,7 +33,7 @@ pub struct NodeArgs {
     #[command(flatten)]
     pub store: StoreArgs,
     /// Where fetched bundles are kept. It is checked at every start, so it can be shared or lost.
-    /// It holds those in use, and the last two that were
+    /// It holds those in use, those that a rollback would load, and the last two others
     /// [default: tailcut/bundles in the user's cache folder]
     #[arg(long, env = "TAILCUT_CACHE", value_name = "DIR")]
     pub cache: Option<PathBuf>,

@@ -6,10 +6,11 @@ mod witnesses;
 use std::collections::BTreeSet;
 use std::future::pending;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::Result;
+use tailcut_bundle::memory::NoMemory;
 use tailcut_bundle::{Bundle, BundleError};
 use tokio::sync::{Notify, oneshot, watch};
 use tokio::task::spawn_blocking;
@@ -20,7 +21,7 @@ use super::context::Context;
 use crate::backoff::{Backoff, jittered};
 use crate::bundles;
 use crate::bundles::{BadBundle, BundleStore, Cache, Pin};
-use crate::records::{Kind, Problem, Version};
+use crate::records::{Kind, Model, Problem, Version};
 use crate::store::Address;
 use crate::validation::check_name;
 
@@ -29,6 +30,7 @@ use crate::validation::check_name;
 const SPREAD: Duration = Duration::from_secs(2);
 /// A bad bundle stays bad until someone deploys it again.
 const RETRY_BAD_BUNDLE: Duration = Duration::from_secs(10);
+const RETRY_FALLBACK: Duration = Duration::from_secs(30);
 const FIRST_REASON_STANDS: Duration = Duration::from_secs(4);
 const LONGEST_REASON_STANDS: Duration = Duration::from_secs(900);
 /// A fetch that gives way still gets a tenth of a full core. At the lowest priority it could starve.
@@ -40,6 +42,8 @@ pub struct Loader {
     pub cache: Cache,
     /// Some load has a new [`Attempt`].
     pub tried: Notify,
+    /// The digests that did not fit in memory beside the withdrawn version that they are to replace.
+    pub need_room: Mutex<BTreeSet<String>>,
     precedents: Precedents,
 }
 
@@ -48,7 +52,8 @@ pub type Attempt = Option<Result<Arc<Bundle>, Problem>>;
 
 impl Loader {
     pub fn new(context: Arc<Context>, address: Address, cache: Cache) -> Self {
-        Self { context, address, cache, tried: Notify::new(), precedents: Precedents::default() }
+        let (tried, need_room, precedents) = Default::default();
+        Self { context, address, cache, tried, need_room, precedents }
     }
 
     /// Tries until it succeeds. Unless it is `urgent`, it first waits for its turn. Then it keeps
@@ -80,6 +85,18 @@ impl Loader {
             self.precedents.keep(store, &version, overruled).await;
         };
         tokio::join!(loading, keeping);
+    }
+
+    /// Keeps the version's files in the cache until it is aborted, so that a rollback to it needs no
+    /// bundle store.
+    pub async fn keep_cached(self: Arc<Self>, version: Version) {
+        let Some(_pin) = self.pin(&version).await else { return };
+        sleep(SPREAD.mul_f64(rand::random())).await;
+        while let Err(error) = self.fetch(&version, true).await {
+            tracing::debug!("cannot fetch bundle {} for a rollback: {error:#}", version.digest);
+            sleep(jittered(RETRY_FALLBACK)).await;
+        }
+        pending().await
     }
 
     async fn try_until_loaded(
@@ -224,8 +241,16 @@ impl Loader {
         else {
             return Ok(());
         };
-        // The cache may be deleted at any time, and another node may have filled it again since.
         let (digest, dir) = (bundle.digest_hex(), self.cache.dir(bundle.digest_hex()));
+        let is_replacement =
+            |model: &Model| model.replacement().is_some_and(|it| it.digest == digest);
+        if error.is::<NoMemory>() && self.context.view.borrow().models.values().any(is_replacement)
+        {
+            self.need_room.lock().unwrap().insert(digest.into());
+            self.tried.notify_one();
+            return Err(error);
+        }
+        // The cache may be deleted at any time, and another node may have filled it again since.
         let was_lost = matches!(error.downcast_ref(), Some(BundleError::Unreadable { .. }))
             || bundles::open_cached(digest, &dir).await.is_none();
         Err(if was_lost { error } else { BadBundle(format!("{error:#}")).into() })

@@ -210,12 +210,23 @@ impl Model {
         }
     }
 
+    /// The version that would serve if the current one were rolled back or undeployed.
+    pub fn way_back(&self) -> Option<&Version> {
+        self.predecessors().find_map(|name| self.versions.get(name))
+    }
+
     /// The live version that a rollback or an `undeploy` is taking out.
     pub fn withdrawn(&self) -> Option<&str> {
         match self.rollout.as_ref()? {
             Rollout { to, phase: Phase::RollingBack { .. }, .. } => Some(to),
             Rollout { reverts, vacates, .. } => (*reverts || *vacates).then_some(&self.current),
         }
+    }
+
+    /// The version that must load before the serving one, which has been withdrawn, can go.
+    pub fn replacement(&self) -> Option<&Version> {
+        let to = &self.rollout.as_ref()?.to;
+        (self.withdrawn()? == self.current).then(|| &self.versions[to])
     }
 
     /// The other end of the rollout.
