@@ -6,11 +6,12 @@ BIN := .venv/bin
 PHOTO_DEMO := .venv/demo-photos
 DEMO_MODEL := timm/resnet18.a1_in1k
 CORES := $(shell nproc)
-# Release 0.5.0, from which upgrades are tested, then 0.4.0 and 0.3.0, whose stores must still open.
+# Releases 0.6.0 and 0.5.0, from which upgrades are tested, then 0.4.0 and 0.3.0, whose stores must still open.
+RELEASE_0_6 := db498c4a
 PREVIOUS := 68a94b86
 RELEASE_0_4 := 5ad347da
 OLDEST := 7f21f53
-EARLIER := .venv/previous/$(PREVIOUS) .venv/0.4/$(RELEASE_0_4) .venv/oldest/$(OLDEST)
+EARLIER := .venv/0.6/$(RELEASE_0_6) .venv/previous/$(PREVIOUS) .venv/0.4/$(RELEASE_0_4) .venv/oldest/$(OLDEST)
 UV_VERSION := 0.14.0
 DENY_VERSION := 0.22.3
 SOURCES := $(shell find crates lab -name '*.rs' -o -name '*.proto' -o -name '*.html' -o -name '*.css' -o -name '*.js' -o -name '*.yaml' -o -name Cargo.toml) workloads/demo.toml
@@ -77,7 +78,7 @@ live: build ## Run a fleet behind a web page where you can freeze its servers
 
 build: $(BIN)/tailcut ## Leave a release build at .venv/bin/tailcut
 
-previous: $(EARLIER) ## Build releases 0.5, 0.4 and 0.3, at .venv/bin/tailcut-previous, tailcut-0.4 and tailcut-oldest
+previous: $(EARLIER) ## Build releases 0.6 to 0.3, at .venv/bin/tailcut-0.6, tailcut-previous, tailcut-0.4 and tailcut-oldest
 
 train-deps: build .venv/train.installed ## Add PyTorch, for `tailcut train`
 
@@ -194,6 +195,7 @@ $(BIN)/cargo-deny:
 	@touch $@
 
 # They share target/ with this release, so that only their own crates are compiled, and must take turns.
+.venv/previous/$(PREVIOUS): | .venv/0.6/$(RELEASE_0_6)
 .venv/0.4/$(RELEASE_0_4): | .venv/previous/$(PREVIOUS)
 .venv/oldest/$(OLDEST): | .venv/0.4/$(RELEASE_0_4)
 $(EARLIER): | $(BIN)/tailcut

@@ -38,8 +38,8 @@ from proxies import running_proxy
 from tailcut.client import AsyncClient, Refused
 
 VENV = Path(__file__).parent.parent / ".venv"
-PROGRAMS = {"old": VENV / "bin/tailcut-previous", "new": VENV / "bin/tailcut"}
-# The older release's own, as it may not read the newer one's.
+PROGRAMS = {"old": VENV / "bin/tailcut-0.6", "new": VENV / "bin/tailcut"}
+# Release 0.5's own, as it may not read a newer one's.
 DEMO = VENV / "previous/demo"
 SERVERS, FRONTENDS = 10, 2
 CUT_LINK = re.compile("cut off a server|dropped a frontend's connection")
@@ -196,6 +196,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     releases = ["old", "old", "new", "new", "old"]
     parser.add_argument("--releases", nargs="+", choices=PROGRAMS, default=releases)
+    parser.add_argument("--old", type=Path, default=PROGRAMS["old"], help="the older program")
     parser.add_argument("--seeds", nargs="+", type=int, default=[1])
     parser.add_argument("--qps", type=float, default=1600, help="by default, Kestrel's load")
     parser.add_argument("--deadline-ms", type=int, default=60)
@@ -207,6 +208,7 @@ def main():
     # Use it before a release. It changes what is measured, and gains no speed.
     parser.add_argument("--rollouts", action="store_true", help="change the model half way")
     args = parser.parse_args()
+    PROGRAMS["old"] = args.old
     if args.bundle and not args.photos:
         parser.error("--bundle needs --photos")
     # A full collection would stop the client for a good part of a deadline.

@@ -11,7 +11,7 @@ from test_commands import models
 from test_cut_off import wait_for_leases_to_end
 from test_dead_nodes import UNDEPLOY
 from test_lost_stores import classifier
-from test_upgrade import earlier, previous  # noqa: F401
+from test_upgrade import earlier, neighbour  # noqa: F401
 from test_withdrawals import answer, cut_off
 
 MIXED = [it for it in product(["old", "new"], repeat=3) if len(set(it)) == 2]
@@ -72,13 +72,13 @@ def test_a_store_that_an_earlier_release_wrote_opens_whole(nodes, releases, imag
 @pytest.mark.parametrize(("command", "server", "frontend"), MIXED)
 def test_a_withdrawal_holds_for_nodes_that_are_cut_off(
     nodes,
-    previous,  # noqa: F811
+    neighbour,  # noqa: F811
     images,
     command,
     server,
     frontend,
 ):
-    releases = {"old": previous, "new": TAILCUT}
+    releases = {"old": neighbour, "new": TAILCUT}
     nodes.run("deploy", DEMO_BUNDLE, program=releases[command])
     process, fleet = start_pair(nodes, releases[server], releases[frontend])
     with cut_off(nodes):

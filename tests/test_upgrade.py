@@ -7,6 +7,7 @@ import subprocess
 import sys
 from contextlib import suppress
 from http.client import HTTPException
+from pathlib import PosixPath
 
 import pytest
 
@@ -27,16 +28,28 @@ from wrong_servers import (
     wait_for_links,
 )
 
-# Releases 0.5.0, 0.4.0 and 0.3.0.
-PREVIOUS = ROOT / ".venv/bin/tailcut-previous"
-RELEASE_0_4 = ROOT / ".venv/bin/tailcut-0.4"
-OLDEST = ROOT / ".venv/bin/tailcut-oldest"
+
+class Release(PosixPath):
+    """An earlier release's program. A test that runs it is told if it has not been built."""
+
+    def __fspath__(self) -> str:
+        return str(built(self))
 
 
 def built(program):
-    if not program.exists():
+    if not os.path.exists(str(program)):
         lacking("previous", f"{program.name} is not built; run `make previous`")
     return program
+
+
+RELEASE_0_6 = Release(ROOT / ".venv/bin/tailcut-0.6")
+# Release 0.5.0.
+PREVIOUS = Release(ROOT / ".venv/bin/tailcut-previous")
+RELEASE_0_4 = Release(ROOT / ".venv/bin/tailcut-0.4")
+# Release 0.3.0.
+OLDEST = Release(ROOT / ".venv/bin/tailcut-oldest")
+# The releases that may run beside this one.
+NEIGHBOURS = {"0.6.0": RELEASE_0_6, "0.5.0": PREVIOUS}
 
 
 @pytest.fixture
@@ -49,21 +62,35 @@ def oldest():
     return built(OLDEST)
 
 
-@pytest.fixture(params=[PREVIOUS, RELEASE_0_4, OLDEST], ids=["0.5", "0.4", "0.3"])
+@pytest.fixture(params=NEIGHBOURS.values(), ids=NEIGHBOURS)
+def neighbour(request):
+    return built(request.param)
+
+
+@pytest.fixture(
+    params=[RELEASE_0_6, PREVIOUS, RELEASE_0_4, OLDEST], ids=["0.6", "0.5", "0.4", "0.3"]
+)
 def earlier(request):
     return built(request.param)
 
 
-def test_a_rolling_upgrade_and_the_way_back_miss_nothing(previous):
+@pytest.mark.parametrize("release", NEIGHBOURS)
+def test_a_rolling_upgrade_and_the_way_back_miss_nothing(release):
     """`parm` sends parity whatever the deadline, and never sends a lost job again."""
     flags = ["--releases", "old", "new", "old", "--rollouts", "--policy=parm"]
-    flags += ["--deadline-ms=20000", "--qps=100", "--pause-s=0.3"]
+    flags += [
+        "--deadline-ms=20000",
+        "--qps=100",
+        "--pause-s=0.3",
+        "--old",
+        built(NEIGHBOURS[release]),
+    ]
     command = [sys.executable, ROOT / "benchmarks/upgrade.py", *flags]
     printed = subprocess.check_output(command, env=os.environ | {"PYTHONPATH": ROOT / "harness"})
     up, down = map(json.loads, printed.splitlines())
     for roll in [up, down]:
         assert roll["missed"] == 0 < roll["exact"]
-        assert list(roll["releases"].values()) == [6, 6] and "0.5.0" in roll["releases"]
+        assert list(roll["releases"].values()) == [6, 6] and release in roll["releases"]
 
 
 def old_frontend(nodes, program) -> Fleet:
@@ -77,36 +104,36 @@ def has_left(server) -> bool:
 
 
 @pytest.mark.parametrize("is_upgraded", [True, False])
-def test_a_dispute_costs_no_server_of_the_previous_release(nodes, previous, is_upgraded):
+def test_a_dispute_costs_no_server_of_the_previous_release(nodes, neighbour, is_upgraded):
     """The first server to be upgraded is alone in its numeric class."""
     nodes.run("deploy", DEMO_BUNDLE)
-    wrong = start(nodes, "bad", Meddler(by=99), program=TAILCUT if is_upgraded else previous)
-    old = start_sound(nodes, 4, program=previous)
+    wrong = start(nodes, "bad", Meddler(by=99), program=TAILCUT if is_upgraded else neighbour)
+    old = start_sound(nodes, 4, program=neighbour)
     frontend = nodes.frontend()
     ask_until(lambda: fences(nodes) == {"bad": "fenced"} and has_left(wrong), "a fence", frontend)
     assert all(set(ask_until_it_serves(server, frontend)) == {"right"} for server in old)
     assert not any(map(has_left, old))
     kill(frontend)
-    assert set(ask(old_frontend(nodes, previous), times=5)) == {"right"}
+    assert set(ask(old_frontend(nodes, neighbour), times=5)) == {"right"}
 
 
-def test_the_first_server_to_be_upgraded_agrees_with_the_others(nodes, previous):
+def test_the_first_server_to_be_upgraded_agrees_with_the_others(nodes, neighbour):
     nodes.run("deploy", DEMO_BUNDLE)
-    servers = [start(nodes, "new"), start(nodes, "old", program=previous)]
+    servers = [start(nodes, "new"), start(nodes, "old", program=neighbour)]
     frontend = nodes.frontend()
     seen = ask_until(lambda: checks(frontend, "agreed") >= 50, "spot checks", frontend)
     assert set(seen) == {"right"} and checks(frontend, "differed") == 0
     assert not any(map(has_left, servers))
 
 
-def test_a_mended_server_of_the_previous_release_needs_no_accuser(nodes, previous):
+def test_a_mended_server_of_the_previous_release_needs_no_accuser(nodes, neighbour):
     def stop_and_mend():
         kill(first)
         meddler.by = 0
 
     nodes.run("deploy", DEMO_BUNDLE)
-    mended = start(nodes, "odd", meddler := OnRecheck(stop_and_mend), program=previous)
-    start_sound(nodes, 3, program=previous), start_sound(nodes, 1)
+    mended = start(nodes, "odd", meddler := OnRecheck(stop_and_mend), program=neighbour)
+    start_sound(nodes, 3, program=neighbour), start_sound(nodes, 1)
     first, second = nodes.frontend(), nodes.frontend()
     wait_for_links(first, 5)
     with suppress(OSError, HTTPException):
@@ -114,12 +141,12 @@ def test_a_mended_server_of_the_previous_release_needs_no_accuser(nodes, previou
     assert set(ask_until_it_serves(mended, second)) == {"right"} and not fences(nodes)
 
 
-def test_the_previous_release_can_lift_a_fence(nodes, previous):
+def test_the_previous_release_can_lift_a_fence(nodes, neighbour):
     nodes.run("deploy", DEMO_BUNDLE)
     mended, _ = start(nodes, "bad", meddler := Meddler(by=99)), start_sound(nodes, 4)
     ask_until(lambda: fences(nodes), "a fence", frontend := nodes.frontend())
     meddler.by = 0
-    nodes.run("unfence", "bad", program=previous)
+    nodes.run("unfence", "bad", program=neighbour)
     assert set(ask_until_it_serves(mended, frontend)) == {"right"} and not fences(nodes)
 
 
@@ -156,9 +183,9 @@ def test_a_server_that_no_frontend_reaches_is_not_ready(nodes):
         assert not is_ready(lost["metrics"])
 
 
-def test_settings_survive_an_earlier_release_and_it_reads_what_we_wrote(nodes, previous, tmp_path):
+def test_settings_survive_an_earlier_release_and_it_reads_what_we_wrote(nodes, neighbour, tmp_path):
     def old(*arguments) -> str:
-        return subprocess.check_output([previous, *arguments], env=nodes.environment, text=True)
+        return subprocess.check_output([neighbour, *arguments], env=nodes.environment, text=True)
 
     first = ROOT / ".venv/previous/demo/bundles/1"
     old("deploy", first)
@@ -167,7 +194,7 @@ def test_settings_survive_an_earlier_release_and_it_reads_what_we_wrote(nodes, p
     nodes.run("deploy", copy_of(first, tmp_path / "shoes", model="shoes"))
     nodes.server("--label=here").ready()
     ports = ["--http=127.0.0.1:0", "--grpc=127.0.0.1:0"]
-    nodes.start("frontend", *ports, "--name=stale", program=previous).ready()
+    nodes.start("frontend", *ports, "--name=stale", program=neighbour).ready()
 
     settings = ["--default-deadline-ms=90", "--place-on=here"]
     nodes.run("configure", "fashion", *settings)

@@ -1,4 +1,4 @@
-# A tag such as v0.6.0 publishes the wheels, the image and the chart. Started by hand, it only builds them.
+# A tag such as v0.7.0 publishes the wheels, the image and the chart. Started by hand, it only builds them.
 name: release
 
 on:
