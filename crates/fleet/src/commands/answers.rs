@@ -6,11 +6,10 @@ use anyhow::{Result, ensure};
 use tailcut_bundle::Bundle;
 
 use super::common::block_on;
-use super::deploy::deploy_to;
 use super::durable::{catch_up, refusal};
 use crate::bundles::{self, BundleStore};
-use crate::records::{Model, Reconciler, Report, Version};
-use crate::store::{Address, StoreArgs};
+use crate::records::{Model, Reconciler, Report, Transaction, Version};
+use crate::store::{Address, Store, StoreArgs};
 
 #[derive(Debug, clap::Args)]
 #[group(skip)]
@@ -33,15 +32,13 @@ pub fn run(args: Args, record: impl Fn(&Bundle, &[String]) -> Result<Bundle>) ->
         Ok((Model::list(&*store).await?, Report::list(&*store).await?))
     };
     let (models, nodes) = block_on(read)?;
-    let versions = models.iter().filter(|it| !it.closing).flat_map(|model| {
-        model
-            .versions
-            .iter()
-            .map(move |(name, it)| (&model.name, format!("{}/{name}", model.name), it))
-    });
+    let open = models.iter().filter(|it| !it.closing);
+    let versions = open.flat_map(|model| model.versions.keys().map(move |it| (&model.name, it)));
     let target = args.target.as_ref();
-    let versions =
-        Vec::from_iter(versions.filter(|it| target.is_none_or(|t| t == it.0 || *t == it.1)));
+    let is_named = |(model, version): &(&String, &String)| {
+        target.is_none_or(|it| it == *model || *it == format!("{model}/{version}"))
+    };
+    let versions = Vec::from_iter(versions.filter(is_named));
     if let Some(target) = target {
         ensure!(
             !versions.is_empty(),
@@ -49,27 +46,72 @@ pub fn run(args: Args, record: impl Fn(&Bundle, &[String]) -> Result<Bundle>) ->
         );
     }
     let mut failed = Vec::new();
-    for (model, name, version) in versions {
-        let renew = || {
-            let folder = tempfile::tempdir()?;
-            let stored = block_on(fetch(&address, version, folder.path()))?;
+    for (model, version) in versions {
+        let renewed = renew(&address, model, version, |stored| {
             if target.is_none() && stored.answers().is_some_and(|it| it.are_binding) {
-                return Ok("keeps its known answers");
+                return Ok(None);
             }
-            let bundle = record(&stored, &Report::platforms_of(model, &nodes))?;
-            block_on(async { deploy_to(&*address.open()?, &address, &bundle, None, false).await })?;
-            anyhow::Ok("has new known answers")
-        };
-        match renew() {
-            Ok(outcome) => println!("{name} {outcome}"),
+            record(stored, &Report::platforms_of(model, &nodes)).map(Some)
+        });
+        match renewed {
+            Ok(outcome) => println!("{model}/{version} {outcome}"),
             Err(error) => {
-                eprintln!("warning: {name}: {error:#}");
-                failed.push(name);
+                eprintln!("warning: {model}/{version}: {error:#}");
+                failed.push(format!("{model}/{version}"));
             }
         }
     }
     ensure!(failed.is_empty(), "no known answers were recorded for {}", failed.join(", "));
     Ok(())
+}
+
+/// Gives a version the known answers that `record` makes for its bundle, if any, and says what it did.
+/// It begins again if another command changes that version meanwhile.
+fn renew(
+    address: &Address,
+    model: &str,
+    version: &str,
+    record: impl Fn(&Bundle) -> Result<Option<Bundle>>,
+) -> Result<&'static str> {
+    loop {
+        let read = async { Transaction::of(&*address.open()?, model).await?.model() };
+        let deployed = block_on(read)?.filter(|it| !it.closing);
+        let Some(old) = deployed.and_then(|mut it| it.versions.remove(version)) else {
+            return Ok("was undeployed meanwhile");
+        };
+        let (place, folder) =
+            (bundles::location(old.stored_in.as_deref(), address)?, tempfile::tempdir()?);
+        let Some(bundle) = record(&block_on(fetch(&place, &old, folder.path()))?)? else {
+            return Ok("keeps its known answers");
+        };
+        let store_answers = async {
+            let answers = BundleStore::open(&place)?.put_answers(&bundle).await?;
+            let new = Version { answers, waives_answers: false, ..old.clone() };
+            replace_entry(&*address.open()?, model, version, &old, new).await
+        };
+        if block_on(store_answers)? {
+            return Ok("has new known answers");
+        }
+    }
+}
+
+/// Says whether the version's entry was still the `old` one.
+async fn replace_entry(
+    store: &dyn Store,
+    model: &str,
+    version: &str,
+    old: &Version,
+    new: Version,
+) -> Result<bool> {
+    loop {
+        let transaction = Transaction::of(store, model).await?;
+        let is_as_read = |it: &Model| !it.closing && it.versions.get(version) == Some(old);
+        let Some(mut model) = transaction.model()?.filter(is_as_read) else { return Ok(false) };
+        model.versions.insert(version.into(), new.clone());
+        if transaction.write_model(model).await?.is_some() {
+            return Ok(true);
+        }
+    }
 }
 
 /// For a `deploy` of this bundle: the platforms of its servers. `None` if it is to keep the known
@@ -93,9 +135,8 @@ pub fn servers_to_record_for(address: &Address, bundle: &Bundle) -> Result<Optio
 }
 
 /// It has no known answers if they are lost or damaged.
-async fn fetch(address: &Address, version: &Version, folder: &Path) -> Result<Bundle> {
-    let Version { digest, stored_in, answers, .. } = version;
-    let bundles = BundleStore::open(&bundles::location(stored_in.as_deref(), address)?)?;
+async fn fetch(place: &str, version: &Version, folder: &Path) -> Result<Bundle> {
+    let (Version { digest, answers, .. }, bundles) = (version, BundleStore::open(place)?);
     let bundle = bundles.fetch(digest, folder).await?;
     match answers {
         Some(answers) if bundles.fetch_answers(digest, answers, folder).await.is_ok() => {

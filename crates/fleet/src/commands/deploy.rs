@@ -71,10 +71,14 @@ impl Args {
         let is_new = async { Ok(Transaction::of(&*self.open().await?, name).await?.may_be_lost()) };
         let is_left = self.if_new && !block_on(is_new)?;
         if is_left {
-            println!("{name} was deployed before, and is left as it is");
+            say_left_alone(name);
         }
         Ok(is_left)
     }
+}
+
+fn say_left_alone(model: &str) {
+    println!("{model} was deployed before, and is left as it is");
 }
 
 impl Version {
@@ -95,13 +99,15 @@ pub fn stored_among(models: &[Model], manifest: &Manifest) -> (Option<String>, b
 /// Stores the `bundle` that was made of what the arguments name. One inference `took` that long here.
 /// See [`Timing::remedy`] for `source`.
 pub fn run(args: Args, bundle: Bundle, took: Option<Duration>, source: &[String]) -> Result<()> {
-    let (address, place) = (args.store.address(), args.store.bundle_store.as_deref());
-    if args.leaves_alone(&bundle.manifest().model)? {
-        return Ok(());
-    }
-    let model = block_on(async {
-        deploy_to(&*address.open()?, &address, &bundle, place, args.refill).await
+    let (address, bundle_store) = (&args.store.address(), args.store.bundle_store.as_deref());
+    let deployed = block_on(async {
+        let (store, refill, if_new) = (&*address.open()?, args.refill, args.if_new);
+        Deployment { store, address, bundle: &bundle, bundle_store, refill, if_new }.run().await
     })?;
+    let Some(model) = deployed else {
+        say_left_alone(&bundle.manifest().model);
+        return Ok(());
+    };
     let (name, version) = (&model.name, &bundle.manifest().version);
     println!("deployed version {version} of {name} ({:.12})", bundle.digest().to_string());
     let nodes = block_on(async { Report::list(&*args.store.address().open()?).await });
@@ -195,79 +201,112 @@ pub async fn deploy_to(
     bundle_store: Option<&str>,
     refill: bool,
 ) -> Result<Model> {
-    let Manifest { model: name, version: version_name, code, input, .. } = bundle.manifest();
+    let deployment = Deployment { store, address, bundle, bundle_store, refill, if_new: false };
+    deployment.run().await?.context("nothing was deployed")
+}
 
-    let bundle_store = bundle_store.map(full_location).transpose()?;
-    catch_up_if_possible(store, bundle_store.as_deref()).await?;
-    let models = Model::list(store).await?;
-    let own = models.iter().find(|model| model.name == *name);
-    // Here to spare an upload, and again at the write, since an upload can take minutes.
-    read_and_check(store, bundle).await?;
-    let remembered = || own.or(models.first())?.default_version().stored_in.clone();
-    let stored_in = bundle_store.clone().or_else(remembered);
+struct Deployment<'a> {
+    store: &'a dyn Store,
+    address: &'a Address,
+    bundle: &'a Bundle,
+    bundle_store: Option<&'a str>,
+    refill: bool,
+    if_new: bool,
+}
 
-    let location = bundles::location(stored_in.as_deref(), address)?;
-    if !refill {
-        check_shared(&location, &models, bundle).await?;
+impl Deployment<'_> {
+    /// `None` if `if_new` leaves the model alone.
+    async fn run(&self) -> Result<Option<Model>> {
+        let Self { store, bundle, refill, .. } = *self;
+        let Manifest { model: name, version: version_name, .. } = bundle.manifest();
+        let named = self.bundle_store.map(full_location).transpose()?;
+        catch_up_if_possible(store, named.as_deref()).await?;
+        // The version's entry as it was before the upload, and the one that is to replace it.
+        let mut uploaded = None::<(Option<Version>, Version)>;
+        loop {
+            // These come first, or a model that has only just been deployed could look lost.
+            let fleet = Report::list(store).await?;
+            let mut transaction = Transaction::of(store, name).await?;
+            if self.if_new && !transaction.may_be_lost() {
+                return Ok(None);
+            }
+            check_unused(&transaction, bundle)?;
+            refill::check_deploy(&transaction, &fleet, bundle)?;
+            transaction.keep_order_of(&fleet);
+            let stored = transaction.model()?;
+            let entry = stored.as_ref().and_then(|it| it.versions.get(version_name));
+            // Another command may have moved the version or renewed its answers during the upload.
+            let still_fits = |(as_read, _): &&(Option<Version>, Version)| {
+                entry.is_none() || as_read.as_ref() == entry
+            };
+            let Some((_, version)) = uploaded.as_ref().filter(still_fits) else {
+                let version = self.upload(named.clone(), entry).await?;
+                uploaded = Some((entry.cloned(), version));
+                continue;
+            };
+            let first = || Model::new(name, version_name, version.clone());
+            let mut model = stored.clone().unwrap_or_else(first);
+            if model.versions.insert(version_name.clone(), version.clone()).is_none() {
+                model.untried.insert(version_name.clone());
+            }
+            // Many hosts refill their own copies at once, and each write would make all others try again.
+            if refill && stored.as_ref() == Some(&model) {
+                return Ok(stored);
+            }
+            if let Some(model) = transaction.write_model(model).await? {
+                return Ok(Some(model));
+            }
+        }
     }
-    if !location.contains("://") {
-        create_dir_durably(Path::new(&location))
-            .with_context(|| format!("cannot make the bundle store `{location}`"))?;
-    }
-    let bundles = BundleStore::open(&location)?;
-    bundles.put(bundle).await?;
-    let as_read = own.and_then(|model| model.versions.get(version_name));
-    let answers = bundles.put_answers(bundle).await?;
-    if let (None, Some(Version { digest, stored_in, answers: Some(kept), .. })) =
-        (&answers, as_read)
-    {
-        let before = bundles::location(stored_in.as_deref(), address)?;
-        bundles.keep_answers(&before, digest, kept).await.context(
-            "cannot keep this version's known answers; to record them again, deploy it without \
-             `--no-known-answers`",
-        )?;
-    }
 
-    place_ledger(store, &location, bundle, refill).await?;
+    /// Puts the bundle in the `named` place, or else where it or the serving one is. Returns the entry that
+    /// is to replace its `old` one.
+    async fn upload(&self, named: Option<String>, old: Option<&Version>) -> Result<Version> {
+        let Self { store, address, bundle, refill, .. } = *self;
+        let manifest @ Manifest { code, input, .. } = bundle.manifest();
+        let models = Model::list(store).await?;
+        let own = models.iter().find(|model| model.name == manifest.model);
+        let neighbour = old.or(own.or(models.first()).map(Model::default_version));
+        let stored_in = named.or_else(|| neighbour?.stored_in.clone());
 
-    let output = bundle.manifest().outputs().next().context("the model has no output")?;
-    let row = output.shape.get(1..).unwrap_or_default();
-    let tensors =
-        format!("{} {} {:?} -> {} {row:?}", input.name, input.datatype, input.shape, output.name);
-    let exact_only = bundle.why_exact_only(Config::DEFAULT_AGREEMENT_FLOOR);
-    let digest = bundle.digest_hex().into();
-    let offers = Some(interface::offers(bundle.manifest()));
-    let (group_size, waives_answers) = (code.k, answers.is_none());
-    let version = Version {
-        digest,
-        stored_in,
-        group_size,
-        tensors,
-        offers,
-        exact_only,
-        answers,
-        waives_answers,
-    };
-    loop {
-        let transaction = read_and_check(store, bundle).await?;
-        let first = || Model::new(name, version_name, version.clone());
-        let mut model = transaction.model()?.unwrap_or_else(first);
-        if !model.versions.contains_key(version_name) {
-            model.untried.insert(version_name.clone());
+        let location = bundles::location(stored_in.as_deref(), address)?;
+        if !refill {
+            check_shared(&location, &models, bundle).await?;
         }
-        let entry = model.versions.entry(version_name.clone()).or_insert_with(|| version.clone());
-        let answers = version.answers.clone().or_else(|| entry.answers.clone());
-        // A place that another `deploy` has named meanwhile beats one that we only remembered.
-        if bundle_store.is_some() || as_read.is_some_and(|it| it.stored_in == entry.stored_in) {
-            *entry = Version { waives_answers: answers.is_none(), answers, ..version.clone() };
+        if !location.contains("://") {
+            create_dir_durably(Path::new(&location))
+                .with_context(|| format!("cannot make the bundle store `{location}`"))?;
         }
-        // Many hosts refill their own copies at once, and each write would make all others try again.
-        if refill && transaction.model()?.as_ref() == Some(&model) {
-            return Ok(model);
+        let bundles = BundleStore::open(&location)?;
+        bundles.put(bundle).await?;
+        let mut answers = bundles.put_answers(bundle).await?;
+        if let (None, Some(Version { digest, stored_in, answers: Some(kept), .. })) =
+            (&answers, old)
+        {
+            let before = bundles::location(stored_in.as_deref(), address)?;
+            bundles.keep_answers(&before, digest, kept).await.context(
+                "cannot keep this version's known answers; to record them again, deploy it without \
+                 `--no-known-answers`",
+            )?;
+            answers = Some(kept.clone());
         }
-        if let Some(model) = transaction.write_model(model).await? {
-            return Ok(model);
-        }
+        place_ledger(store, &location, bundle, refill).await?;
+
+        let output = manifest.outputs().next().context("the model has no output")?;
+        let row = output.shape.get(1..).unwrap_or_default();
+        Ok(Version {
+            digest: bundle.digest_hex().into(),
+            stored_in,
+            group_size: code.k,
+            tensors: format!(
+                "{} {} {:?} -> {} {row:?}",
+                input.name, input.datatype, input.shape, output.name
+            ),
+            offers: Some(interface::offers(manifest)),
+            exact_only: bundle.why_exact_only(Config::DEFAULT_AGREEMENT_FLOOR),
+            waives_answers: answers.is_none(),
+            answers,
+        })
     }
 }
 
@@ -333,21 +372,6 @@ async fn check_shared(location: &str, models: &[Model], bundle: &Bundle) -> Resu
          hint: mount that here, or for S3 check the AWS_* variables; if it is the right place and \
          has lost bundles, pass `--refill`, and deploy each of them again"
     )
-}
-
-async fn read_and_check<'a>(store: &'a dyn Store, bundle: &'a Bundle) -> Result<Transaction<'a>> {
-    // These come first, or a model that has only just been deployed could look lost.
-    let fleet = Report::list(store).await?;
-    let mut transaction = Transaction::of(store, &bundle.manifest().model).await?;
-    check_unused(&transaction, bundle)?;
-    if transaction.may_be_lost() {
-        refill::check_serving(&fleet, bundle)?;
-        if !transaction.has_settings() {
-            refill::check_settings(&fleet, &bundle.manifest().model)?;
-        }
-    }
-    transaction.keep_order_of(&fleet);
-    Ok(transaction)
 }
 
 fn check_unused(transaction: &Transaction, bundle: &Bundle) -> Result<()> {

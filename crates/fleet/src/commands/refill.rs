@@ -9,7 +9,18 @@ use crate::records::{Model, Plan, Report, Transaction};
 use crate::status::warnings;
 use crate::store::Store;
 
-pub fn check_serving(fleet: &[Report], bundle: &Bundle) -> Result<()> {
+/// Fails if to deploy the bundle would replace what the nodes have kept of a lost model.
+pub fn check_deploy(transaction: &Transaction, fleet: &[Report], bundle: &Bundle) -> Result<()> {
+    if transaction.may_be_lost() {
+        check_serving(fleet, bundle)?;
+        if !transaction.has_settings() {
+            check_settings(fleet, &bundle.manifest().model)?;
+        }
+    }
+    Ok(())
+}
+
+fn check_serving(fleet: &[Report], bundle: &Bundle) -> Result<()> {
     let (Manifest { model, version, .. }, digest) = (bundle.manifest(), bundle.digest_hex());
     let running = || fleet.iter().filter(|node| node.memories.contains_key(model));
     let Some(names) = warnings::names(running()) else { return Ok(()) };
@@ -41,7 +52,7 @@ pub fn check_serving(fleet: &[Report], bundle: &Bundle) -> Result<()> {
 }
 
 /// For a model whose settings are lost too. Nodes keep theirs only until it has a record again.
-pub fn check_settings(fleet: &[Report], model: &str) -> Result<()> {
+fn check_settings(fleet: &[Report], model: &str) -> Result<()> {
     let has_some = |node: &&Report| node.memories.get(model).is_some_and(|it| it.has_settings);
     let Some(names) = warnings::names(fleet.iter().filter(has_some)) else { return Ok(()) };
     bail!(

@@ -188,7 +188,9 @@ impl Removal<'_> {
         let versions = readable(&transaction).into_iter().flat_map(|model| model.versions);
         let mut retired = before.retired.clone();
         retired.extend(versions.map(|(name, version)| (name, version.digest)));
-        if !before.undeployed || retired != before.retired {
+        // Only etcd makes several writes at once. On a folder the names must be safe before the record goes.
+        let is_atomic = self.store.fleet_name().is_some();
+        if !is_atomic && (!before.undeployed || retired != before.retired) {
             transaction.write_settings(Settings { undeployed: true, retired, ..before }).await?;
             return Ok(false);
         }

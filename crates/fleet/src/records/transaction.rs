@@ -143,8 +143,9 @@ impl<'a> Transaction<'a> {
         // `deploy` has named the ledger by now, and a model here would hide all that it holds.
         ensure!(!self.is_blank, "etcd has lost its data just now\nhint: run this again");
         let mut settings = self.settings().unwrap_or_default();
-        let is_back = !self.exists() && std::mem::take(&mut settings.undeployed);
-        if is_back {
+        // An `undeploy` that was killed may have left this mark on a model that is still there.
+        let was_marked = !model.closing && std::mem::take(&mut settings.undeployed);
+        if was_marked && !self.exists() {
             self.impose();
         }
         // A model has this key from the start, so that its loss can be told. It gains its checksum too.
