@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tailcut_core::Role;
 use tailcut_core::client::FromFrontend;
 use tailcut_core::frontend::{Answer, Cause, Miss, Refusal};
 use tailcut_workload::Ending;
@@ -21,7 +22,7 @@ impl World<'_> {
         input: u64,
         outcome: Result<Answer<SymbolCode>, Miss>,
     ) {
-        let Some(Accepted { request, version, proxy_call, was_read_late, .. }) =
+        let Some(Accepted { request, version, proxy_call, was_read_late, deadline }) =
             self.frontends[frontend].accepted.remove(&input)
         else {
             return self.violation(frontend, "answered a query twice");
@@ -47,10 +48,14 @@ impl World<'_> {
             self.violation(frontend, "blamed an input that is harmless");
         }
         let ending = outcome.map_or(Ending::Refused, |answer| {
-            if answer.output != Symbol::One(input).infer(digest_of(version)) {
+            if matches!(answer.output, Symbol::Undecoded(..)) {
+                self.violation(frontend, "took one model's output for the other's");
+            } else if answer.output != Symbol::One(input).infer(digest_of(version), Role::Model) {
                 self.violation(frontend, "gave an output that is not its query's and version's");
             }
             let Some(made) = answer.reconstruction else { return Ending::Exact { good: 1.0 } };
+            let most_left = &mut self.counters.most_left_when_rebuilt;
+            *most_left = (deadline - self.now).max(*most_left);
             let lost = made.arrived.iter().filter(|arrived| !**arrived).count();
             if lost > self.settings.losses_covered || made.members[made.slot] != Symbol::One(input)
             {

@@ -156,6 +156,7 @@ impl Assumptions {
             on_cores: false,
             repeat_images: false,
             poison: None,
+            canary: None,
             machines: Machines {
                 row_bytes: bundle.manifest().input.size().values(),
                 file_bytes: self.jpeg_kb.map(|it| 1000 * usize::from(it)),

@@ -59,12 +59,12 @@ impl World<'_> {
         request: Request,
         proxy_call: Option<ProxyCall>,
     ) -> Option<Node> {
+        let fresh = self.version_for(index, &request);
         let node = &mut self.frontends[index];
         // The kernel notes when a request comes, however late it is read.
         let arrived = (START + request.due + HOP).max(node.condition.reconnected_at);
-        let (version, arrived) = proxy_call
-            .as_ref()
-            .map_or((node.version, arrived), |it| (it.receipt.version, it.arrived));
+        let (version, arrived) =
+            proxy_call.as_ref().map_or((fresh, arrived), |it| (it.receipt.version, it.arrived));
         let (timeout, streams) =
             (self.workload.deadline_of(request.stream), &self.workload.traffic.streams);
         let tenant =
@@ -167,7 +167,10 @@ impl World<'_> {
             FromClient::Call { request, .. } if node.accepted.contains_key(&request.input) => None,
             FromClient::Call { id, request, receipt, arrived, sent_at } => {
                 let arrived = clock.prompt_arrival(sent_at, self.now) - (sent_at - arrived);
-                let fresh = Receipt { version: node.version, servers: SmallVec::new() };
+                let fresh = Receipt {
+                    version: self.version_for(frontend, &request),
+                    servers: SmallVec::new(),
+                };
                 let receipt = receipt.unwrap_or(fresh);
                 let proxy_call = ProxyCall { channel, id, receipt, arrived, received: self.now };
                 self.submit(frontend, request, Some(proxy_call))

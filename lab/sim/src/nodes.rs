@@ -70,8 +70,9 @@ pub struct FrontendNode {
     pub core: Option<Frontend<SymbolCode, u64>>,
     pub condition: Condition,
     pub connections: FxHashMap<LinkId, usize>,
-    /// The version that new queries get.
+    /// The version that new queries get, and the one before it, which keeps the rest beside a canary.
     pub version: usize,
+    pub old_version: usize,
     /// The queries that it has taken and not responded to.
     pub accepted: FxHashMap<u64, Accepted>,
     pub suspects: Vec<Suspect>,

@@ -7,7 +7,7 @@ use rand::Rng;
 use tailcut_core::server;
 use tailcut_workload::Node;
 
-use crate::events::Event;
+use crate::events::{Event, Request};
 use crate::symbols::digest_of;
 use crate::world::{START, World};
 
@@ -36,10 +36,17 @@ impl World<'_> {
             }
             Node::Frontend(index) => {
                 self.frontends[index].version = self.rollouts_past(SWITCH);
+                self.frontends[index].old_version = self.rollouts_past(UNLOAD);
                 Some(node)
             }
             Node::Control(_) => None,
         }
+    }
+
+    pub fn version_for(&self, frontend: usize, request: &Request) -> usize {
+        let (node, luck) = (&self.frontends[frontend], (request.input % 1024) as f64 / 1024.0);
+        let is_new = self.settings.canary.is_none_or(|share| luck < share);
+        if is_new { node.version } else { node.old_version }
     }
 
     pub fn rollouts_finished(&self) -> usize {

@@ -38,6 +38,9 @@ pub struct Report {
     /// The last time that any other input was refused as `quarantined`.
     #[serde(skip)]
     pub last_wrongly_quarantined: Option<Duration>,
+    /// The most time that a query had left when it was rebuilt.
+    #[serde(skip)]
+    pub most_left_when_rebuilt: Duration,
     /// The first few broken promises, in words.
     pub violation_examples: Vec<String>,
 }
@@ -244,6 +247,7 @@ impl World<'_> {
             jobs: summary.counts.per_query(self.counters.jobs as f64),
             poisonings: self.counters.poisonings,
             last_wrongly_quarantined: self.counters.last_wrongly_quarantined,
+            most_left_when_rebuilt: self.counters.most_left_when_rebuilt,
             most_frontend_links: self.counters.most_frontend_links,
             most_server_links: self.counters.most_server_links,
             violation_examples: self.clients.violation_examples,

@@ -64,7 +64,7 @@ impl World<'_> {
                     self.counters.poisonings.extend(poison.map(|_| self.elapsed()));
                     let ending =
                         ending.unwrap_or(Ok(if cpu_only { RanOn::Cpu } else { RanOn::Usual }));
-                    let output = ending.map(|_| (bundle, input.infer(bundle)));
+                    let output = ending.map(|_| (bundle, input.infer(bundle, role)));
                     let result = (output, ending.unwrap_or_default());
                     batch.push(Started { lane, job, result, harm });
                     if !self.workload.service.batches {

@@ -31,6 +31,8 @@ pub struct Settings {
     /// Whether queries of one image have the same input. Real uploads never do.
     pub repeat_images: bool,
     pub poison: Option<Poison>,
+    /// The share of queries that a rollout's new version gets while both are loaded, if not all.
+    pub canary: Option<f64>,
     pub machines: Machines,
 }
 

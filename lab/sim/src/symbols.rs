@@ -2,7 +2,8 @@
 //!
 //! A query is a random number, and a model multiplies it by its version's constant. That is
 //! linear, so a correct decode gives exactly the model's output, while one that used another
-//! group, another version or too few members gives noise.
+//! group, another version or too few members gives noise. The parity model's output is marked, so it
+//! never equals the model's, though a frontend finds it just as plausible.
 
 use std::rc::Rc;
 
@@ -15,6 +16,8 @@ pub enum Symbol {
     One(u64),
     /// The parity of a code that keeps an output for each member.
     Slots(Rc<[Symbol]>),
+    /// What the parity model gives at one size. Only the decoder makes an answer of it.
+    Undecoded(SizeId, Rc<Symbol>),
 }
 
 /// The poison's image. No workload has this many.
@@ -39,16 +42,21 @@ impl Symbol {
         match self {
             Self::One(value) => *value >> POISON_SHIFT == query_of(POISON, 0) >> POISON_SHIFT,
             Self::Slots(slots) => slots.iter().any(Self::has_poison),
+            Self::Undecoded(..) => false,
         }
     }
 
-    /// What either of a bundle's models gives for this input.
-    pub fn infer(&self, bundle: Digest) -> Self {
+    /// What one of a bundle's models gives for this input.
+    pub fn infer(&self, bundle: Digest, role: Role) -> Self {
+        if let Role::Parity(size) = role {
+            return Self::Undecoded(size, self.infer(bundle, Role::Model).into());
+        }
         match self {
             Self::One(value) => Self::One(value.wrapping_mul(2 * version_of(bundle) + 3)),
             Self::Slots(slots) => {
-                Self::Slots(slots.iter().map(|slot| slot.infer(bundle)).collect())
+                Self::Slots(slots.iter().map(|slot| slot.infer(bundle, role)).collect())
             }
+            Self::Undecoded(..) => unreachable!("an output is never an input"),
         }
     }
 }
@@ -56,7 +64,7 @@ impl Symbol {
 fn sum<'a>(symbols: impl Iterator<Item = &'a Symbol>) -> u64 {
     symbols.fold(0, |sum, symbol| match symbol {
         Symbol::One(value) => sum.wrapping_add(*value),
-        Symbol::Slots(_) => sum,
+        Symbol::Slots(_) | Symbol::Undecoded(..) => sum,
     })
 }
 
@@ -171,9 +179,16 @@ impl Code for SymbolCode {
         parity: &Symbol,
         outputs: &[Option<Symbol>],
     ) -> Rebuilt<Symbol> {
+        let are_the_models = outputs.iter().flatten().all(|it| matches!(it, Symbol::One(_)));
         let output = match parity {
-            Symbol::One(all) => Symbol::One(all.wrapping_sub(sum(outputs.iter().flatten()))),
-            Symbol::Slots(slots) => slots[slot].clone(),
+            Symbol::Undecoded(ran, parity) if *ran == size && are_the_models => match &**parity {
+                Symbol::Slots(slots) => slots[slot].clone(),
+                all => {
+                    Symbol::One(sum([all].into_iter()).wrapping_sub(sum(outputs.iter().flatten())))
+                }
+            },
+            // Some output had another role than it was taken for, and no client will take this.
+            _ => Symbol::Undecoded(size, parity.clone().into()),
         };
         Rebuilt { output, confidence: self.sizes[size.index()].agreement, is_steered: false }
     }

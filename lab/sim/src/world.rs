@@ -46,6 +46,7 @@ pub struct Counters {
     pub spent: Spent,
     pub poisonings: Vec<Duration>,
     pub last_wrongly_quarantined: Option<Duration>,
+    pub most_left_when_rebuilt: Duration,
     pub heartbeats: u64,
     pub messages: u64,
     pub jobs: u64,

@@ -40,6 +40,7 @@ fn settings(policy: Policy) -> Settings {
         on_cores: false,
         repeat_images: false,
         poison: None,
+        canary: None,
         machines: Default::default(),
     }
 }

@@ -85,6 +85,7 @@ fn scenario(seed: u64) -> (String, Settings) {
         repeat_images: false,
         most_rebuilt: if seed.is_multiple_of(3) { 1.0 } else { 0.05 },
         poison: None,
+        canary: None,
         machines: Default::default(),
         client: Client::Stock,
     };

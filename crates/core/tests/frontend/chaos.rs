@@ -10,9 +10,9 @@ use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg32;
 use tailcut_core::Role;
 use tailcut_core::frontend::{Event, LinkId, Policy, Tenant};
-use tailcut_core::protocol::{DropReason, JobId, Update};
+use tailcut_core::protocol::{DropReason, Update};
 
-use crate::harness::{DEADLINE_MS, Harness, Multiply, Outcome, Sent, sizes};
+use crate::harness::{DEADLINE_MS, Harness, Multiply, Outcome, Owner, Sent, sizes};
 use crate::planning::{ACCELERATOR, CPU};
 
 const BITS: i64 = 40;
@@ -27,7 +27,7 @@ struct Chaos {
     running: Vec<(Sent, u64)>,
     frozen: Vec<LinkId>,
     /// By input: when it was last asked, and the parity query that a server has since lost with it.
-    asked: BTreeMap<i64, (u64, Option<JobId>)>,
+    asked: BTreeMap<i64, (u64, Option<Option<Owner>>)>,
     failed_at: Option<u64>,
 }
 
@@ -41,7 +41,7 @@ impl Chaos {
         for member in members(sent) {
             let (asked_at, lost) = self.asked.get_mut(&member).unwrap();
             if sent.job.sent_at.as_nanos() / 1_000_000 >= *asked_at {
-                lost.get_or_insert(sent.job.id);
+                lost.get_or_insert(self.h.owner(sent));
             }
         }
     }
@@ -50,7 +50,10 @@ impl Chaos {
         for sent in std::mem::take(&mut self.h.sent) {
             for member in members(&sent) {
                 let lost = self.asked[&member].1;
-                assert!(lost.is_none_or(|it| it == sent.job.id), "{member} has a second group");
+                assert!(
+                    lost.is_none_or(|it| it == self.h.owner(&sent)),
+                    "{member} has a second group"
+                );
             }
             let share = sent.job.role.size().map_or(1.0, |it| (self.parity_time)(it.index() + 1));
             let luck = if self.rng.random_bool(0.05) { 2.0 } else { 1.0 };

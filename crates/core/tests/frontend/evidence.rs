@@ -160,7 +160,8 @@ fn rebuilt_after_crashes(
         if let (Some(lost), Loss::Crashes(crashes)) = (&lost, loss) {
             h.handle(Event::LinkDown(lost.link));
             for tries in 1.. {
-                let Some(again) = h.sent.pop_if(|it| it.job.id == lost.job.id) else { break };
+                let is_resent = h.sent.last().is_some_and(|it| h.owner(it) == h.owner(lost));
+                let Some(again) = h.sent.pop_if(|_| is_resent) else { break };
                 if tries < crashes {
                     h.handle(Event::LinkDown(again.link));
                 } else {

@@ -132,6 +132,13 @@ pub struct Sent {
     pub job: Job<i64>,
 }
 
+/// What a job is for, and so has in common with the other tries at the same output.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Owner {
+    Client(i64),
+    Group(u64),
+}
+
 /// These servers, each on a rack of its own.
 pub fn ring_of(servers: &[usize]) -> Ring {
     ring_among(&["f"], servers)
@@ -151,6 +158,7 @@ pub struct Harness {
     now: Time,
     pub servers: BTreeMap<LinkId, usize>,
     pub sent: Vec<Sent>,
+    owners: BTreeMap<JobId, Owner>,
     pub cancelled: Vec<JobId>,
     pub asked_to_collect: Vec<LinkId>,
     /// What every server reports of itself.
@@ -217,6 +225,7 @@ impl Harness {
             now: Time::ZERO,
             servers: BTreeMap::new(),
             sent: Vec::new(),
+            owners: BTreeMap::new(),
             cancelled: Vec::new(),
             asked_to_collect: Vec::new(),
             load: Load::default(),
@@ -276,6 +285,11 @@ impl Harness {
     /// Every job that was sent with this input.
     pub fn jobs(&self, input: i64) -> Vec<Sent> {
         self.sent.iter().filter(|sent| sent.job.input == input).cloned().collect()
+    }
+
+    /// `None` for a check.
+    pub fn owner(&self, sent: &Sent) -> Option<Owner> {
+        self.owners.get(&sent.job.id).copied()
     }
 
     /// The first server that was sent this input returns its true output.
@@ -487,6 +501,10 @@ impl Harness {
                 Action::Disconnect(link, why) => self.disconnected.push((link, why)),
                 Action::Send { link, message: ToServer::Run(job) } => {
                     let is_check = job.extra && job.start_by - job.sent_at == CHECK_TIME;
+                    let owner = self.frontend.job_status(link, job.id).and_then(|it| {
+                        it.client.copied().map(Owner::Client).or(it.group.map(Owner::Group))
+                    });
+                    self.owners.extend(owner.map(|it| (job.id, it)));
                     let sent = Sent { link, server: self.servers[&link], job };
                     if is_check && !self.shows_checks {
                         self.complete(&sent);

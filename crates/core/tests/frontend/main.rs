@@ -23,6 +23,7 @@ mod rechecks;
 mod recovery;
 mod rescue;
 mod restarts;
+mod roles;
 mod routing;
 mod spending;
 mod spot_checks;

@@ -9,7 +9,7 @@ pub use agreement::{Agreement, Compared, ParityMode};
 use rustc_hash::FxHashMap;
 
 use super::api::{Answer, Reconstruction, Tenant};
-use crate::protocol::JobId;
+use crate::frontend::servers::TaskId;
 use crate::{Code, Digest, Rebuilt, SizeId};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -22,14 +22,14 @@ pub struct Group<C: Code> {
     code: Arc<C>,
     tenant: Tenant,
     // One entry for each member, in slot order.
-    members: Vec<JobId>,
+    members: Vec<TaskId>,
     inputs: Vec<C::Input>,
     outputs: Vec<Option<C::Output>>,
     parity: Parity<C::Output>,
     trial: Option<SizeId>,
     /// Members and parity that have not ended yet. A sealed group goes with the last of them.
     live_tasks: usize,
-    parity_task: Option<JobId>,
+    parity_task: Option<TaskId>,
     /// Whether one of its outputs may be from a server that has since been contradicted.
     is_spoiled: bool,
 }
@@ -52,7 +52,7 @@ impl<C: Code> Group<C> {
         self.tenant
     }
 
-    pub fn members(&self) -> &[JobId] {
+    pub fn members(&self) -> &[TaskId] {
         &self.members
     }
 
@@ -79,14 +79,14 @@ impl<C: Code> Group<C> {
         self.outputs.iter().filter(|output| output.is_none()).count()
     }
 
-    pub fn join(&mut self, member: JobId, input: C::Input) {
+    pub fn join(&mut self, member: TaskId, input: C::Input) {
         self.members.push(member);
         self.inputs.push(input);
         self.outputs.push(None);
         self.live_tasks += 1;
     }
 
-    fn keep_members(&mut self, wanted: impl Fn(JobId) -> bool) {
+    fn keep_members(&mut self, wanted: impl Fn(TaskId) -> bool) {
         for slot in (0..self.members.len()).rev() {
             if !wanted(self.members[slot]) {
                 self.members.remove(slot);
@@ -103,21 +103,21 @@ impl<C: Code> Group<C> {
         self.code.encode(size, &self.inputs)
     }
 
-    pub fn parity_task(&self) -> Option<JobId> {
+    pub fn parity_task(&self) -> Option<TaskId> {
         self.parity_task
     }
 
-    pub fn set_parity_task(&mut self, task: JobId) {
+    pub fn set_parity_task(&mut self, task: TaskId) {
         self.parity_task = Some(task);
     }
 
     /// Its members' tasks and its parity's, ended or not.
-    pub fn tasks(&self) -> impl Iterator<Item = JobId> {
+    pub fn tasks(&self) -> impl Iterator<Item = TaskId> {
         self.members.iter().copied().chain(self.parity_task)
     }
 
     /// Files the output of one of the group's tasks.
-    pub fn take_output(&mut self, task: JobId, output: C::Output) {
+    pub fn take_output(&mut self, task: TaskId, output: C::Output) {
         match (self.members.iter().position(|&member| member == task), &self.parity) {
             (Some(slot), _) => self.outputs[slot] = Some(output),
             (None, &Parity::Running(size)) => self.parity = Parity::Arrived(size, output),
@@ -126,7 +126,7 @@ impl<C: Code> Group<C> {
     }
 
     /// An answer for the member, unless more is missing than the code covers or it was steered.
-    pub fn rebuild_member(&self, member: JobId) -> Option<Answer<C>> {
+    pub fn rebuild_member(&self, member: TaskId) -> Option<Answer<C>> {
         let slot = self.members.iter().position(|&it| it == member)?;
         let (size, rebuilt) = self.rebuild(slot).filter(|it| !it.1.is_steered)?;
         let reconstruction = Some(Reconstruction {
@@ -204,7 +204,7 @@ impl<C: Code> Groups<C> {
         &mut self,
         code: &Arc<C>,
         tenant: Tenant,
-        (member, input): (JobId, C::Input),
+        (member, input): (TaskId, C::Input),
         size: SizeId,
         output: C::Output,
     ) -> GroupId {
@@ -238,7 +238,7 @@ impl<C: Code> Groups<C> {
     }
 
     /// Closes the group to new members. Returns it if it was open, and some member still waits.
-    pub fn seal(&mut self, id: GroupId, waits: impl Fn(JobId) -> bool) -> Option<&Group<C>> {
+    pub fn seal(&mut self, id: GroupId, waits: impl Fn(TaskId) -> bool) -> Option<&Group<C>> {
         let group = self.table.get_mut(&id).filter(|group| group.is_open())?;
         self.open.remove(&(group.code.digest(), group.tenant));
         group.parity = Parity::Due;
@@ -259,7 +259,7 @@ impl<C: Code> Groups<C> {
 
     /// Rebuilds nothing from the outputs that have come for this bundle so far, and returns the
     /// members that lose their cover. That is too rare to note each output's server for it.
-    pub fn spoil(&mut self, bundle: Digest) -> Vec<JobId> {
+    pub fn spoil(&mut self, bundle: Digest) -> Vec<TaskId> {
         let mut members = Vec::new();
         for group in self.table.values_mut().filter(|it| it.code.digest() == bundle) {
             if group.outputs().next().is_some() || matches!(group.parity, Parity::Arrived(..)) {

@@ -6,9 +6,20 @@ use crate::frontend::congestion::Bytes;
 use crate::protocol::{Job, JobId, Priority};
 use crate::{Digest, Role, Time};
 
+/// Names an output that a frontend wants. No server hears of it: each job for it has an id of its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct TaskId(pub u64);
+
+impl TaskId {
+    /// That of a check, which no task waits for.
+    pub const NONE: Self = Self(0);
+}
+
 /// A job that a server has not yet ended. It can outlive its task.
 pub struct Flight {
+    /// No other job ever has it, so an output that names it is of this bundle and role.
     pub job: JobId,
+    pub task: TaskId,
     pub bundle: Digest,
     pub role: Role,
     /// Whether it is redundant work.
@@ -42,6 +53,7 @@ impl Flight {
     pub fn of<I>(job: &Job<I>, expires: Time) -> Self {
         Self {
             job: job.id,
+            task: TaskId::NONE,
             bundle: job.bundle,
             role: job.role,
             extra: job.extra,

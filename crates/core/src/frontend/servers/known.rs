@@ -6,9 +6,9 @@ use rustc_hash::FxHashSet;
 
 use super::lag::{self, Compared};
 use super::link::{Link, State};
-use super::{Flight, Health, ServerInfo, Servers};
+use super::{Flight, Health, ServerInfo, Servers, TaskId};
 use crate::point::ServerId;
-use crate::protocol::{JobId, LinkId, Load};
+use crate::protocol::{LinkId, Load};
 use crate::{Digest, Time};
 
 /// A single query may reach every server of a smaller fleet.
@@ -86,13 +86,13 @@ impl Servers {
         self.links.iter().any(|link| link.serves(bundle) && link.is_on_cores())
     }
 
-    /// The jobs that [hang](Link::hanging).
-    pub fn hanging_jobs(&self) -> impl Iterator<Item = JobId> {
-        self.links.iter().flat_map(Link::hanging).map(|it| it.job)
+    /// The task of each job that [hangs](Link::hanging).
+    pub fn hanging_tasks(&self) -> impl Iterator<Item = TaskId> {
+        self.links.iter().flat_map(Link::hanging).map(|it| it.task)
     }
 
-    pub fn jobs_in_flight(&self) -> FxHashSet<JobId> {
-        self.links.iter().flat_map(Link::flights).map(|it| it.job).collect()
+    pub fn tasks_in_flight(&self) -> FxHashSet<TaskId> {
+        self.links.iter().flat_map(Link::flights).map(|it| it.task).collect()
     }
 
     /// How many a group can spread over. It stays in our zone, if that has a server for its parity.

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::fences::{Culprit, Notices};
-use super::flight::{Flight, Watch};
+use super::flight::{Flight, TaskId, Watch};
 use super::lag::Lag;
 use super::queue::{Pace, Queue};
 use super::remote::Remote;
@@ -497,9 +497,9 @@ impl Link {
         })
     }
 
-    /// Writes off the jobs that are overdue, and adds them to `in_trouble`. If the server itself is
-    /// now a suspect that is all of them, as most still have time to be saved.
-    pub fn check_alarm(&mut self, now: Time, in_trouble: &mut Vec<(JobId, bool)>) {
+    /// Writes off the jobs that are overdue, and adds their tasks to `in_trouble`. If the server itself
+    /// is now a suspect that is all of them, as most still have time to be saved.
+    pub fn check_alarm(&mut self, now: Time, in_trouble: &mut Vec<(TaskId, bool)>) {
         if self.alarms().any(|(silent_at, _)| now >= silent_at) {
             self.state = State::Silent;
             self.flights.iter_mut().for_each(|flight| flight.stalled = true);
@@ -522,7 +522,7 @@ impl Link {
         for flight in self.flights.iter_mut().filter(|flight| !flight.written_off) {
             if is_suspect || flight.watch.is_some_and(|it| now >= it.overdue_at) {
                 flight.written_off = true;
-                in_trouble.push((flight.job, flight.stalled));
+                in_trouble.push((flight.task, flight.stalled));
             }
         }
         self.set_alarm();

@@ -20,7 +20,7 @@ use std::time::Duration;
 use departures::Departures;
 pub use exclusion::Witness;
 pub use fences::{Accused, Culprit, FailedRecheck, FencedServer, Fences, Verdict};
-pub use flight::{Flight, Watch};
+pub use flight::{Flight, TaskId, Watch};
 pub use known::{Capacity, Usage};
 pub use link::{Disconnect, Health, Place};
 use link::{Link, State};
@@ -345,8 +345,8 @@ impl Servers {
         self.links.iter().filter_map(Link::alarm).min()
     }
 
-    /// Returns the jobs that can no longer be counted on, and whether each one's server is silent.
-    pub fn check_alarms(&mut self, now: Time) -> Vec<(JobId, bool)> {
+    /// Returns the task of each job that can no longer be counted on, and whether its server is silent.
+    pub fn check_alarms(&mut self, now: Time) -> Vec<(TaskId, bool)> {
         let mut in_trouble = Vec::new();
         for link in self.links.iter_mut().filter(|link| link.alarm().is_some_and(|at| now >= at)) {
             link.check_alarm(now, &mut in_trouble);

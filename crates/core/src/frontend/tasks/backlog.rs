@@ -12,7 +12,8 @@ use super::task::{BacklogEntry, Precedence, Reason, Setback, Task, WaitingFor};
 use super::{MOST_STEPS, Tasks};
 use crate::frontend::api::Refusal;
 use crate::frontend::plan::Schedule;
-use crate::protocol::{JobId, QUEUED_PER_LANE};
+use crate::frontend::servers::TaskId;
+use crate::protocol::QUEUED_PER_LANE;
 use crate::{Code, Time};
 
 /// A job joins a queue of this length, however near its server is and however long it could wait.
@@ -23,7 +24,7 @@ const MOST_DEPTH: Duration = Duration::from_millis(40);
 impl<C: Code, T> Tasks<C, T> {
     /// The longest queue at a server that the task may join. `None` if it never waits in the backlog:
     /// redundant work is of use only at once, and the policies that are for comparison have no backlog.
-    pub(super) fn depth(&self, id: JobId, why: Reason, now: Time) -> Option<Duration> {
+    pub(super) fn depth(&self, id: TaskId, why: Reason, now: Time) -> Option<Duration> {
         let Task { code, role, priority, schedule, head_start, precedence, .. } = &self.table[&id];
         let budget = &self.cx.versions.get(code.digest())?.budget;
         let lead = schedule.timing.round_trip.max(LEAST_DEPTH);
@@ -59,7 +60,7 @@ impl<C: Code, T> Tasks<C, T> {
     /// The task is looked at again after every event, and at `wake_at`.
     pub(super) fn join_backlog(
         &mut self,
-        id: JobId,
+        id: TaskId,
         why: Reason,
         wake_at: Option<Time>,
         now: Time,
@@ -85,7 +86,7 @@ impl<C: Code, T> Tasks<C, T> {
     }
 
     /// Returns why the task needed a job, if it was there.
-    pub(super) fn leave_backlog(&mut self, id: JobId) -> Option<Reason> {
+    pub(super) fn leave_backlog(&mut self, id: TaskId) -> Option<Reason> {
         let task = self.table.get_mut(&id)?;
         let WaitingFor::Lane(BacklogEntry { why, queue }) = task.waiting_for else { return None };
         task.waiting_for = WaitingFor::Nothing;
@@ -111,7 +112,7 @@ impl<C: Code, T> Tasks<C, T> {
     }
 
     /// A task that began before its version was timed goes by what is known now.
-    fn refresh_schedule(&mut self, id: JobId) {
+    fn refresh_schedule(&mut self, id: TaskId) {
         let Task { code, role, schedule, .. } = self.table.get_mut(&id).expect("it is waiting");
         if !schedule.timing.measured {
             let Schedule { began, expires, .. } = *schedule;
@@ -121,7 +122,7 @@ impl<C: Code, T> Tasks<C, T> {
     }
 
     /// Returns whether the task has left the backlog.
-    pub(super) fn try_to_start(&mut self, id: JobId, now: Time) -> bool {
+    pub(super) fn try_to_start(&mut self, id: TaskId, now: Time) -> bool {
         let WaitingFor::Lane(BacklogEntry { why, .. }) = self.table[&id].waiting_for else {
             unreachable!("it is in the backlog")
         };

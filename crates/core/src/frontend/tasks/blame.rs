@@ -10,9 +10,9 @@ use crate::{Code, Fingerprint, Role, Time};
 impl<C: Code, T> Tasks<C, T> {
     /// The job gave an output, so its inputs are no longer under suspicion.
     pub(super) fn clear_inputs(&mut self, link: LinkId, flight: &Flight, now: Time) {
-        if let Some(task) = self.any_task_mut(flight.job).filter(|_| flight.role == Role::Model) {
+        if let Some(task) = self.any_task_mut(flight.task).filter(|_| flight.role == Role::Model) {
             task.is_harmless = true;
-            self.trust_copies(flight.job, now);
+            self.trust_copies(flight.task, now);
         }
         if !self.quarantine.is_empty() {
             self.inputs_of(flight).for_each(|input| self.quarantine.clear(input));
@@ -32,7 +32,7 @@ impl<C: Code, T> Tasks<C, T> {
     ) {
         // A timeout often comes after another server's answer.
         let is_cleared = flight.role == Role::Model
-            && self.any_task(flight.job).is_some_and(|it| it.is_harmless);
+            && self.any_task(flight.task).is_some_and(|it| it.is_harmless);
         if is_cleared
             || !matches!(why, DropReason::Failed | DropReason::Crashed | DropReason::BackendFailed)
         {
@@ -52,7 +52,7 @@ impl<C: Code, T> Tasks<C, T> {
                     let is_in_use = |it: &Task<C, T>| self.copies.was_answered(it.tenant, input);
                     let may_be_an_outage = flight.role.is_parity()
                         || now >= flight.hangs_at
-                        || self.any_task(flight.job).is_some_and(is_in_use);
+                        || self.any_task(flight.task).is_some_and(is_in_use);
                     self.cx.cpu_only.strike(input, flight.sent_at, may_be_an_outage, now);
                     continue;
                 }
@@ -69,7 +69,7 @@ impl<C: Code, T> Tasks<C, T> {
         &self,
         flight: &Flight,
     ) -> impl Iterator<Item = Fingerprint> + use<C, T> {
-        let of_task = self.any_task(flight.job).map(|it| it.fingerprints(flight.role));
+        let of_task = self.any_task(flight.task).map(|it| it.fingerprints(flight.role));
         of_task.into_iter().flatten().chain(self.checks.reconstructions.checked_by(flight.job))
     }
 }

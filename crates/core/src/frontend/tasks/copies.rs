@@ -15,8 +15,8 @@ use super::queues::{Copies, Queries};
 use super::task::{CopyKey, Reason, Task};
 use crate::frontend::plan::Schedule;
 use crate::frontend::quarantine::Limit;
-use crate::frontend::servers::Place;
-use crate::protocol::{JobId, LinkId};
+use crate::frontend::servers::{Flight, Place, TaskId};
+use crate::protocol::LinkId;
 use crate::{Code, Role, Time};
 
 /// No more hanging jobs than this are looked at, since each is hashed and in overload all may be late.
@@ -24,7 +24,7 @@ const MOST_HANGING: usize = 16;
 
 impl<C: Code, T> Tasks<C, T> {
     /// Whether the task's input may reach one more server. If so, that is counted from now on.
-    pub(super) fn claim_a_job(&mut self, id: JobId, now: Time) -> bool {
+    pub(super) fn claim_a_job(&mut self, id: TaskId, now: Time) -> bool {
         let key = self.copy_key(id, now);
         if key != self.table[&id].copy_key {
             self.leave_copies(id);
@@ -47,7 +47,7 @@ impl<C: Code, T> Tasks<C, T> {
     }
 
     /// `None` if the task need not heed its copies.
-    fn copy_key(&mut self, id: JobId, now: Time) -> Option<CopyKey> {
+    fn copy_key(&mut self, id: TaskId, now: Time) -> Option<CopyKey> {
         let task = Some(&self.table[&id]).filter(|it| it.role == Role::Model)?;
         let has_backends = self.cx.servers.have_backends(task.code.digest());
         let spans_requests = has_backends || self.quarantine.suspects(|| task.fingerprint());
@@ -61,7 +61,7 @@ impl<C: Code, T> Tasks<C, T> {
         (!is_trusted).then_some(CopyKey { tenant, input, request })
     }
 
-    fn count_among_copies(&mut self, id: JobId, key: CopyKey) {
+    fn count_among_copies(&mut self, id: TaskId, key: CopyKey) {
         let mut queries = self.copies.by_input.remove(&key).unwrap_or_default();
         queries.sent.retain(|it| *it != id && self.flights_of_any(*it).next().is_some());
         queries.sent.push(id);
@@ -92,30 +92,30 @@ impl<C: Code, T> Tasks<C, T> {
     }
 
     /// For a task that was [refused](Self::claim_a_job) a job.
-    pub(super) fn wait_for_copy(&mut self, id: JobId, why: Reason) {
+    pub(super) fn wait_for_copy(&mut self, id: TaskId, why: Reason) {
         let key = self.table[&id].copy_key.expect("it has copies");
         self.copies.by_input.entry(key).or_default().waiting.insert(id, why);
     }
 
-    pub(super) fn waits_for_copy(&self, id: JobId) -> bool {
+    pub(super) fn waits_for_copy(&self, id: TaskId) -> bool {
         let queries = self.table[&id].copy_key.and_then(|key| self.copies.by_input.get(&key));
         queries.is_some_and(|it| it.waiting.contains_key(&id))
     }
 
     /// Returns why the task needed a job, if it was waiting.
-    pub(super) fn stop_waiting_for_copy(&mut self, id: JobId) -> Option<Reason> {
+    pub(super) fn stop_waiting_for_copy(&mut self, id: TaskId) -> Option<Reason> {
         self.copies.by_input.get_mut(&self.table.get(&id)?.copy_key?)?.waiting.remove(&id)
     }
 
     /// One of the task's jobs has ended, in any way.
-    pub(super) fn note_for_copies(&mut self, id: JobId) {
+    pub(super) fn note_for_copies(&mut self, id: TaskId) {
         if !self.copies.is_empty() {
             self.copies.changed.extend(self.any_task(id).and_then(|it| it.copy_key));
         }
     }
 
     /// The task is about to end.
-    pub(super) fn leave_copies(&mut self, id: JobId) {
+    pub(super) fn leave_copies(&mut self, id: TaskId) {
         self.stop_waiting_for_copy(id);
         if let Some(key) = self.table[&id].copy_key {
             self.copies.by_input.entry(key).and_modify(|it| _ = it.unanswered.remove(&id));
@@ -123,7 +123,7 @@ impl<C: Code, T> Tasks<C, T> {
     }
 
     /// The task's input has run and done no harm.
-    pub(super) fn trust_copies(&mut self, id: JobId, now: Time) {
+    pub(super) fn trust_copies(&mut self, id: TaskId, now: Time) {
         let input = self.any_task(id).and_then(|it| Some((it.tenant, *it.fingerprint.get()?)));
         if let Some(input) = input {
             self.copies.forget_old_answers(now);
@@ -132,17 +132,21 @@ impl<C: Code, T> Tasks<C, T> {
     }
 
     /// The other queries to which the model would do as it does to this one.
-    pub(super) fn unanswered_copies(&self, id: JobId) -> Vec<JobId> {
+    pub(super) fn unanswered_copies(&self, id: TaskId) -> Vec<TaskId> {
         let Some(task) = self.any_task(id) else { return Vec::new() };
         let copies = self.copies_of(task).flat_map(|it| it.unanswered.iter().copied());
         copies.filter(|it| *it != id && self.table[it].input == task.input).collect()
     }
 
     /// Whether another query has a job under way whose output would be this one's too.
-    pub(super) fn may_share_an_output(&self, id: JobId, now: Time) -> bool {
-        let sent = self.copies_of(&self.table[&id]).flat_map(|it| &it.sent);
-        sent.flat_map(|&it| self.flights_of_any(it)).any(|(_, it)| it.role == Role::Model)
+    pub(super) fn may_share_an_output(&self, id: TaskId, now: Time) -> bool {
+        self.flights_of_copies(id).any(|it| it.role == Role::Model)
             && self.limit_of(id, now) < Limit::Quarantined
+    }
+
+    pub(super) fn flights_of_copies(&self, id: TaskId) -> impl Iterator<Item = &Flight> {
+        let sent = self.copies_of(&self.table[&id]).flat_map(|it| &it.sent);
+        sent.flat_map(|&it| self.flights_of_any(it)).map(|(_, flight)| flight)
     }
 
     /// The queries with the task's input, in any request of its tenant. There are none for a model
@@ -156,7 +160,7 @@ impl<C: Code, T> Tasks<C, T> {
     }
 
     /// Where the other queries of its input run.
-    pub(super) fn places_of_copies(&self, id: JobId) -> impl Iterator<Item = Place> {
+    pub(super) fn places_of_copies(&self, id: TaskId) -> impl Iterator<Item = Place> {
         let queries = self.table[&id].copy_key.and_then(|key| self.copies.by_input.get(&key));
         let others = queries.into_iter().flat_map(|it| &it.sent).filter(move |&&it| it != id);
         others.flat_map(|&it| self.flights_of_any(it)).map(|(place, _)| place)
@@ -175,7 +179,7 @@ impl<C: Code, T> Tasks<C, T> {
                     self.give_up_if_hopeless(id, refusal, now);
                 }
             }
-            let has_jobs = |&id: &JobId| self.flights_of_any(id).next().is_some();
+            let has_jobs = |&id: &TaskId| self.flights_of_any(id).next().is_some();
             let is_over = |it: &Queries| it.unanswered.is_empty() && !it.sent.iter().any(has_jobs);
             if self.copies.by_input.get(&key).is_some_and(is_over) {
                 self.copies.by_input.remove(&key);
@@ -185,11 +189,11 @@ impl<C: Code, T> Tasks<C, T> {
 
     /// Tells the quarantine of the jobs that hang, forgets the inputs that have neither queries nor jobs
     /// `in_flight`, and has every waiting query looked at again.
-    pub(super) fn review_copies(&mut self, in_flight: &FxHashSet<JobId>, now: Time) {
+    pub(super) fn review_copies(&mut self, in_flight: &FxHashSet<TaskId>, now: Time) {
         self.copies.forget_old_answers(now);
-        let is_open = |&id: &JobId| self.any_task(id).is_some_and(|it| !it.is_harmless);
-        let is_a_query = |&id: &JobId| self.any_task(id).is_some_and(|it| it.role == Role::Model);
-        let jobs = self.cx.servers.hanging_jobs().filter(is_open).take(MOST_HANGING);
+        let is_open = |&id: &TaskId| self.any_task(id).is_some_and(|it| !it.is_harmless);
+        let is_a_query = |&id: &TaskId| self.any_task(id).is_some_and(|it| it.role == Role::Model);
+        let jobs = self.cx.servers.hanging_tasks().filter(is_open).take(MOST_HANGING);
         let (own, parity): (Vec<_>, Vec<_>) = jobs.partition(is_a_query);
         let mut hanging = BTreeMap::new();
         for id in own {

@@ -10,8 +10,7 @@ use super::timers::Timer;
 use crate::frontend::api::Refusal;
 use crate::frontend::groups::{Group, GroupId};
 use crate::frontend::plan::{Plan, Schedule, Seat};
-use crate::frontend::servers::Place;
-use crate::protocol::JobId;
+use crate::frontend::servers::{Place, TaskId};
 use crate::{Code, Role, SizeId, Time};
 
 /// Each member counts one of a parity query's servers among its own, so no input reaches more than four servers in all.
@@ -22,7 +21,7 @@ const DESERTED_AFTER: Duration = Duration::from_secs(2);
 impl<C: Code, T> Tasks<C, T> {
     /// For a query that has just had its first job. Members never wait for their group: only the
     /// parity query does.
-    pub(super) fn plan_cover(&mut self, id: JobId, now: Time) {
+    pub(super) fn plan_cover(&mut self, id: TaskId, now: Time) {
         let Some(task) = self.table.get(&id).filter(|it| !it.awaits_a_lane()) else { return };
         match task.plan.cover_after().map(|age| task.schedule.began + age) {
             Some(at) if at <= now => self.cover(id, now),
@@ -32,7 +31,7 @@ impl<C: Code, T> Tasks<C, T> {
     }
 
     /// Carries out the plan of a query that is still unanswered.
-    pub(super) fn cover(&mut self, id: JobId, now: Time) {
+    pub(super) fn cover(&mut self, id: TaskId, now: Time) {
         let is_uncovered =
             |it: &&Task<C, T>| matches!(it.cover, Cover::None) && it.client.is_some();
         let Some(task) = self.table.get(&id).filter(is_uncovered) else { return };
@@ -46,7 +45,7 @@ impl<C: Code, T> Tasks<C, T> {
 
     /// Sends a parity query, or a second job for a query that may not need one, if some server has
     /// room. The rest of its request's rows have first call on that.
-    pub(super) fn send_spare(&mut self, id: JobId, now: Time) {
+    pub(super) fn send_spare(&mut self, id: TaskId, now: Time) {
         let Some(task) = self.table.get(&id) else { return };
         let arriving =
             self.arriving.filter(|&(request, until)| task.request == Some(request) && now < until);
@@ -62,7 +61,7 @@ impl<C: Code, T> Tasks<C, T> {
     }
 
     /// Seats a query in its tenant's group that is filling, or else in the next.
-    fn join_group(&mut self, id: JobId, seat: Seat, can_spend: bool, now: Time) {
+    fn join_group(&mut self, id: TaskId, seat: Seat, can_spend: bool, now: Time) {
         let task = &self.table[&id];
         let (code, seal_at) = (task.code.clone(), task.schedule.began + seat.seal_after);
         // Parity needs a server of its own.
@@ -104,7 +103,7 @@ impl<C: Code, T> Tasks<C, T> {
     }
 
     /// One stall must not take two members, and nor must one rack's if there are enough of those.
-    fn fits_in(&self, id: JobId, group: GroupId, seat: Seat) -> bool {
+    fn fits_in(&self, id: TaskId, group: GroupId, seat: Seat) -> bool {
         let (places, bundle) = (self.places_of(group), self.table[&id].code.digest());
         let clash = |a: &Place, b: &Place| {
             a.server == b.server

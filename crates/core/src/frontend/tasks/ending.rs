@@ -8,39 +8,40 @@ use crate::frontend::api::{Action, Answer, Cause, Miss, Refusal};
 use crate::frontend::groups::Group;
 use crate::frontend::plan::Schedule;
 use crate::frontend::quarantine::Limit;
-use crate::protocol::{JobId, Priority};
+use crate::frontend::servers::TaskId;
+use crate::protocol::Priority;
 use crate::{Code, Role, Time};
 
 impl<C: Code, T> Tasks<C, T> {
     /// The task has the output that it was for.
-    pub(super) fn take_output(&mut self, id: JobId, output: C::Output, now: Time) {
+    pub(super) fn take_output(&mut self, id: TaskId, output: C::Output, now: Time) {
         let group = self.table[&id].group();
         if let Some(group) = group.and_then(|group| self.groups.get_mut(group)) {
             group.take_output(id, output.clone());
         }
         self.finish(id, Ok(Answer { output, reconstruction: None }), now);
         let members = group.and_then(|group| self.groups.get(group)).map(Group::members);
-        for member in SmallVec::<[JobId; 8]>::from(members.unwrap_or_default()) {
+        for member in SmallVec::<[TaskId; 8]>::from(members.unwrap_or_default()) {
             self.rebuild_if_due(member, now);
         }
     }
 
     /// Drops the clients that have gone, and ends their work unless a group needs it for another.
     pub fn abandon(&mut self, is_gone: impl Fn(&T) -> bool, now: Time) {
-        let take_client = |(&id, task): (&JobId, &mut Task<C, T>)| {
+        let take_client = |(&id, task): (&TaskId, &mut Task<C, T>)| {
             task.client.take_if(|client| is_gone(client.handle())).map(|_| id)
         };
         for id in Vec::from_iter(self.table.iter_mut().filter_map(take_client)) {
             if !self.is_needed(id) {
                 let group = self.group_of(id).into_iter().flat_map(Group::tasks);
-                for task in SmallVec::<[JobId; 8]>::from_iter(group.chain([id])) {
+                for task in SmallVec::<[TaskId; 8]>::from_iter(group.chain([id])) {
                     self.refuse(task, Refusal::Deadline, now);
                 }
             }
         }
     }
 
-    pub(super) fn refuse(&mut self, id: JobId, refusal: Refusal, now: Time) {
+    pub(super) fn refuse(&mut self, id: TaskId, refusal: Refusal, now: Time) {
         let is_stalled = (self.flights_of(id))
             .any(|(at, flight)| flight.stalled || self.cx.servers.owes_a_heartbeat(at.link, now));
         let Some(task) = self.table.get_mut(&id) else { return };
@@ -74,7 +75,7 @@ impl<C: Code, T> Tasks<C, T> {
     }
 
     /// Ends a task, and responds to its client.
-    pub(super) fn finish(&mut self, id: JobId, mut outcome: Result<Answer<C>, Miss>, now: Time) {
+    pub(super) fn finish(&mut self, id: TaskId, mut outcome: Result<Answer<C>, Miss>, now: Time) {
         self.cancel(id, now);
         self.leave_backlog(id);
         self.leave_copies(id);

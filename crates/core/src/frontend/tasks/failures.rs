@@ -7,8 +7,8 @@ use crate::backoff::retry_after;
 use crate::frontend::api::{Action, Miss, Refusal};
 use crate::frontend::context::SLOWEST_HEARTBEAT;
 use crate::frontend::plan::Schedule;
-use crate::frontend::servers::{Disconnect, Flight};
-use crate::protocol::{DropReason, JobId, LinkId};
+use crate::frontend::servers::{Disconnect, Flight, TaskId};
+use crate::protocol::{DropReason, LinkId};
 use crate::{Code, Role, Time};
 
 impl<C: Code, T> Tasks<C, T> {
@@ -19,7 +19,7 @@ impl<C: Code, T> Tasks<C, T> {
         why: DropReason,
         now: Time,
     ) {
-        let id = flight.job;
+        let id = flight.task;
         if matches!(why, DropReason::BackendFailed | DropReason::Crashed) {
             let may_turn_to_a_cpu = !flight.cpu_only && self.is_cpu_only(id, now);
             if let Some(task) = self.table.get_mut(&id) {
@@ -41,7 +41,7 @@ impl<C: Code, T> Tasks<C, T> {
         }
         // The others have an output for this input, so to fail on it is to differ.
         if matches!(why, DropReason::Failed | DropReason::Undecodable)
-            && self.checks.rechecks.job_ran(&mut self.cx, (link, id), None, now)
+            && self.checks.rechecks.job_ran(&mut self.cx, (link, flight.job), None, now)
         {
             return;
         }
@@ -55,7 +55,7 @@ impl<C: Code, T> Tasks<C, T> {
                 task.failed_on.push(link);
                 task.may_rebuild = false;
                 if self.cx.servers.holding(flight.bundle) == 1 {
-                    task.tried.retain(|tried| *tried != link);
+                    task.allow_again(&self.cx.servers, |_, it| it == link);
                 }
                 return self.try_again(id, Refusal::Deadline, now);
             }
@@ -65,7 +65,8 @@ impl<C: Code, T> Tasks<C, T> {
             _ => Refusal::Unavailable,
         };
         if why == DropReason::Overran {
-            task.note_overrun(link);
+            task.allow_again(&self.cx.servers, |_, it| it == link);
+            task.note_overrun();
         } else {
             task.servers_left += 1;
         }
@@ -93,15 +94,16 @@ impl<C: Code, T> Tasks<C, T> {
 
     /// A server has had no room for the task, which says nothing of its next opening. Returns whether
     /// it may be asked again.
-    fn allow_same_server(&mut self, id: JobId, link: LinkId) -> bool {
-        let task =
-            self.table.get_mut(&id).filter(|it| it.tried.contains(&link) && it.role == Role::Model);
+    fn allow_same_server(&mut self, id: TaskId, link: LinkId) -> bool {
+        let is_barred = |it: &&mut Task<C, T>| it.tried.contains(&link) && it.role == Role::Model;
+        let task = self.table.get_mut(&id).filter(is_barred);
+        let task = task.filter(|it| !it.runs_on(link, &self.cx.servers));
         let Some(task) =
             task.filter(|it| self.rules.is_budgeted() && it.rejections < MOST_REJECTIONS)
         else {
             return false;
         };
-        task.tried.retain(|tried| *tried != link);
+        task.allow_again(&self.cx.servers, |_, it| it == link);
         task.rejections += 1;
         true
     }
@@ -109,8 +111,8 @@ impl<C: Code, T> Tasks<C, T> {
     /// A job that yields has been rejected, or stopped for a query. Returns whether its task must
     /// wait before it asks again.
     fn back_off(&mut self, link: LinkId, flight: &Flight, why: DropReason, now: Time) -> bool {
-        let task = self.table.get_mut(&flight.job).expect("its job has just been dropped");
-        task.tried.retain(|tried| *tried != link);
+        let task = self.table.get_mut(&flight.task).expect("its job has just been dropped");
+        task.allow_again(&self.cx.servers, |_, it| it == link);
         // It takes a query to stop a job, so stops cannot come faster than those do.
         if why == DropReason::Cancelled {
             task.rejections = 0;
@@ -121,7 +123,7 @@ impl<C: Code, T> Tasks<C, T> {
         if must_wait {
             task.retry.is_forced = true;
             task.retry.at = now + retry_after((task.rejections - MOST_REJECTIONS) as u32);
-            self.timers.set(task.retry.at, Timer::Retry(flight.job));
+            self.timers.set(task.retry.at, Timer::Retry(flight.task));
         }
         must_wait
     }
@@ -129,7 +131,7 @@ impl<C: Code, T> Tasks<C, T> {
     /// The job's lane could not decode a file in it, which counts against neither server nor input.
     /// A query goes back to the edge, whose decoder has the last word. A group's members are each
     /// hedged, so that one damaged file does not leave the others without cover.
-    fn job_undecodable(&mut self, id: JobId, now: Time) {
+    fn job_undecodable(&mut self, id: TaskId, now: Time) {
         let Some(task) = self.table.get(&id) else { return };
         if !task.role.is_parity() {
             return self.finish(id, Err(Miss::UNDECODED), now);
@@ -142,7 +144,7 @@ impl<C: Code, T> Tasks<C, T> {
     /// For a job that gave no usable output, by no known fault of its input. Every policy sends
     /// another, to a server that it has tried if none is left.
     pub(super) fn ask_again(&mut self, link: LinkId, flight: &Flight, now: Time) {
-        let id = flight.job;
+        let id = flight.task;
         if flight.role != Role::Model {
             return self.job_in_trouble(id, false, now);
         }
@@ -160,7 +162,7 @@ impl<C: Code, T> Tasks<C, T> {
     }
 
     /// The job is overdue, or its server has stalled or gone.
-    pub(super) fn job_in_trouble(&mut self, id: JobId, is_stalled: bool, now: Time) {
+    pub(super) fn job_in_trouble(&mut self, id: TaskId, is_stalled: bool, now: Time) {
         let Some(task) = self.table.get_mut(&id) else { return };
         task.note_setback(if is_stalled { Setback::Stalled } else { Setback::Overdue });
         self.widen(id, now);
@@ -169,7 +171,7 @@ impl<C: Code, T> Tasks<C, T> {
 
     /// Gives the next job more lanes, if losing one has left too little time. A query that is late
     /// only for want of room is never widened, since it would take lanes from the next query.
-    fn widen(&mut self, id: JobId, now: Time) {
+    fn widen(&mut self, id: TaskId, now: Time) {
         let Some(Task { code, role, schedule, .. }) = self.table.get_mut(&id) else { return };
         let Schedule { timing, began, expires, .. } = *schedule;
         let latency = &self.cx.versions.get_or_add(code).latency;
@@ -200,7 +202,7 @@ impl<C: Code, T> Tasks<C, T> {
         for (step, flight) in self.cx.servers.link_down(link, now).into_iter().enumerate() {
             self.lose_job(&flight, might_have_woken);
             self.gave_no_output(&flight, true, now);
-            self.trouble_at_step(step, flight.job, true, now);
+            self.trouble_at_step(step, flight.task, true, now);
         }
     }
 
@@ -215,25 +217,24 @@ impl<C: Code, T> Tasks<C, T> {
         for (step, flight) in flights.into_iter().enumerate() {
             self.lose_job(&flight, true);
             self.gave_no_output(&flight, false, now);
-            self.trouble_at_step(step, flight.job, true, now);
+            self.trouble_at_step(step, flight.task, true, now);
         }
     }
 
     /// The queries on this link and in the backlog will ask again under every policy.
     fn force_retries(&mut self, link: LinkId) {
-        for (&id, task) in self.table.iter_mut().filter(|it| it.1.role == Role::Model) {
-            task.retry.is_forced |=
-                task.awaits_a_lane() || self.cx.servers.flight(link, id).is_some();
+        for task in self.table.values_mut().filter(|it| it.role == Role::Model) {
+            task.retry.is_forced |= task.awaits_a_lane() || task.runs_on(link, &self.cx.servers);
         }
     }
 
     fn lose_job(&mut self, flight: &Flight, was_harmless: bool) {
-        self.table.entry(flight.job).and_modify(|it| it.servers_left += usize::from(was_harmless));
-        self.forget_rejections(flight.job);
+        self.table.entry(flight.task).and_modify(|it| it.servers_left += usize::from(was_harmless));
+        self.forget_rejections(flight.task);
     }
 
     pub(super) fn gave_no_output(&mut self, flight: &Flight, is_lost: bool, now: Time) {
-        self.note_for_copies(flight.job);
+        self.note_for_copies(flight.task);
         self.checks.job_dropped(&mut self.cx, flight, is_lost, now);
         // A lost link's other jobs are about to turn to their groups.
         self.spoil_doubted_groups(now);

@@ -48,7 +48,7 @@ use super::groups::{Group, Groups};
 use super::pauses::Pauses;
 use super::plan::{Rules, Schedule, Use};
 use super::quarantine::{Limit, MOST_JOBS, Quarantine};
-use super::servers::{Disconnect, Flight, LinkAction, Place};
+use super::servers::{Disconnect, Flight, LinkAction, Place, TaskId};
 use super::status::{JobStatus, Stats, Status};
 use super::versions::PlanInputs;
 use crate::protocol::{JobId, LinkId, ToServer};
@@ -72,9 +72,10 @@ pub struct Tasks<C: Code, T> {
     /// [renewed](super::Event::AwaitingRenewal) or because paused ones wake.
     pub renewal_due: Time,
     rules: Rules,
-    table: FxHashMap<JobId, Task<C, T>>,
+    last_id: u64,
+    table: FxHashMap<TaskId, Task<C, T>>,
     /// Tasks that have ended before their jobs, which may yet be reported as crashed.
-    ended: FxHashMap<JobId, Task<C, T>>,
+    ended: FxHashMap<TaskId, Task<C, T>>,
     groups: Groups<C>,
     backlog: Backlog,
     copies: Copies,
@@ -95,6 +96,7 @@ impl<C: Code, T> Tasks<C, T> {
             stats: Stats::default(),
             renewal_due: Time::ZERO,
             rules,
+            last_id: TaskId::NONE.0,
             table: FxHashMap::default(),
             ended: FxHashMap::default(),
             groups: Groups::new(rules.parity == Use::Always),
@@ -178,45 +180,44 @@ impl<C: Code, T> Tasks<C, T> {
         }
     }
 
-    fn add(&mut self, task: Task<C, T>) -> JobId {
-        let id = self.cx.fresh_id();
+    fn add(&mut self, task: Task<C, T>) -> TaskId {
+        self.last_id += 1;
+        let id = TaskId(self.last_id);
         self.timers.set(task.schedule.expires, Timer::Expire(id));
         self.table.insert(id, Task { paused_before: self.pauses.total, ..task });
         id
     }
 
     /// The task's jobs that no server has ended yet.
-    fn flights_of(&self, id: JobId) -> impl Iterator<Item = (Place, &Flight)> {
-        let tried = self.table.get(&id).into_iter().flat_map(|task| &task.tried);
-        tried.filter_map(move |&link| self.cx.servers.flight(link, id))
+    fn flights_of(&self, id: TaskId) -> impl Iterator<Item = (Place, &Flight)> {
+        self.table.get(&id).into_iter().flat_map(|task| task.flights(&self.cx.servers))
     }
 
     /// Also finds a task that has ended before its jobs.
-    fn any_task(&self, id: JobId) -> Option<&Task<C, T>> {
+    fn any_task(&self, id: TaskId) -> Option<&Task<C, T>> {
         self.table.get(&id).or_else(|| self.ended.get(&id))
     }
 
-    fn any_task_mut(&mut self, id: JobId) -> Option<&mut Task<C, T>> {
+    fn any_task_mut(&mut self, id: TaskId) -> Option<&mut Task<C, T>> {
         self.table.get_mut(&id).or_else(|| self.ended.get_mut(&id))
     }
 
-    fn flights_of_any(&self, id: JobId) -> impl Iterator<Item = (Place, &Flight)> {
-        let tried = self.any_task(id).into_iter().flat_map(|task| &task.tried);
-        tried.filter_map(move |&link| self.cx.servers.flight(link, id))
+    fn flights_of_any(&self, id: TaskId) -> impl Iterator<Item = (Place, &Flight)> {
+        self.any_task(id).into_iter().flat_map(|task| task.flights(&self.cx.servers))
     }
 
     /// How many of the task's jobs show no sign of trouble.
-    fn healthy_jobs(&self, id: JobId) -> usize {
+    fn healthy_jobs(&self, id: TaskId) -> usize {
         self.flights_of(id).filter(|(_, flight)| !flight.written_off).count()
     }
 
-    fn group_of(&self, id: JobId) -> Option<&Group<C>> {
+    fn group_of(&self, id: TaskId) -> Option<&Group<C>> {
         self.groups.get(self.table.get(&id)?.group()?)
     }
 
     /// Whether a client waits for the task's output, or for an answer that may be rebuilt from it.
-    fn is_needed(&self, id: JobId) -> bool {
-        let is_awaited = |id: &JobId| self.table.get(id).is_some_and(|it| it.client.is_some());
+    fn is_needed(&self, id: TaskId) -> bool {
+        let is_awaited = |id: &TaskId| self.table.get(id).is_some_and(|it| it.client.is_some());
         is_awaited(&id) || self.group_of(id).is_some_and(|it| it.members().iter().any(is_awaited))
     }
 }
@@ -252,8 +253,8 @@ impl<C: Code, T> Tasks<C, T> {
             self.pauses.note_tick(now - due);
         }
         // All at once, so that no job is moved to a server that is about to be written off too.
-        for (step, (job, is_silent)) in self.cx.servers.check_alarms(now).into_iter().enumerate() {
-            self.trouble_at_step(step, job, is_silent, now);
+        for (step, (id, is_silent)) in self.cx.servers.check_alarms(now).into_iter().enumerate() {
+            self.trouble_at_step(step, id, is_silent, now);
         }
         for _ in 0..MOST_STEPS {
             self.skip_stale_timers();
@@ -280,7 +281,7 @@ impl<C: Code, T> Tasks<C, T> {
     }
 
     /// For one of many jobs that are in trouble. Beyond [`MOST_STEPS`] it waits for the next tick.
-    fn trouble_at_step(&mut self, step: usize, id: JobId, is_stalled: bool, now: Time) {
+    fn trouble_at_step(&mut self, step: usize, id: TaskId, is_stalled: bool, now: Time) {
         match step {
             ..MOST_STEPS => self.job_in_trouble(id, is_stalled, now),
             _ => self.timers.set(now, Timer::Trouble(id, is_stalled)),
@@ -306,7 +307,7 @@ impl<C: Code, T> Tasks<C, T> {
         let unwanted = self.cx.servers.drop_unwanted().into_iter();
         self.cx.actions.extend(unwanted.map(|link| Action::Disconnect(link, Disconnect::Unneeded)));
 
-        let in_flight = self.cx.servers.jobs_in_flight();
+        let in_flight = self.cx.servers.tasks_in_flight();
         self.ended.retain(|id, _| in_flight.contains(id));
         self.review_copies(&in_flight, now);
         self.quarantine.review(now);
@@ -346,12 +347,13 @@ impl<C: Code, T> Tasks<C, T> {
     }
 
     pub fn job_status(&self, link: LinkId, job: JobId) -> Option<JobStatus<'_, T>> {
-        let task = self.table.get(&job)?;
+        let id = self.cx.servers.flight(link, job)?.1.task;
+        let task = self.table.get(&id)?;
         Some(JobStatus {
             server: self.cx.servers.info(link)?,
             client: task.client.as_ref().map(Client::handle),
             group: task.group().map(|id| id.0),
-            slot: self.group_of(job).and_then(|it| it.members().iter().position(|&it| it == job)),
+            slot: self.group_of(id).and_then(|it| it.members().iter().position(|&it| it == id)),
         })
     }
 

@@ -7,8 +7,7 @@ use super::task::{Reason, Task};
 use crate::frontend::api::Refusal;
 use crate::frontend::congestion::Trip;
 use crate::frontend::plan::Schedule;
-use crate::frontend::servers::Flight;
-use crate::protocol::JobId;
+use crate::frontend::servers::{Flight, TaskId};
 use crate::{Code, Time};
 
 /// A query waits for the network while it has this share of an inference to spare.
@@ -23,7 +22,7 @@ impl<C: Code, T> Tasks<C, T> {
     /// joins the network's queue if that costs it nothing. Redundant work never joins a queue.
     pub(super) fn wait_for_network(
         &mut self,
-        id: JobId,
+        id: TaskId,
         why: Reason,
         can_wait: bool,
         now: Time,

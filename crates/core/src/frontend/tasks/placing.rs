@@ -6,9 +6,9 @@ use super::Tasks;
 use super::task::{MOST_REJECTIONS, Reason, Setback, Task};
 use crate::frontend::api::Refusal;
 use crate::frontend::plan::{LateChoice, Schedule, Use};
-use crate::frontend::servers::{Needs, Route};
+use crate::frontend::servers::{Needs, Route, TaskId};
 use crate::frontend::versions::Version;
-use crate::protocol::{JobId, Priority};
+use crate::protocol::Priority;
 use crate::{Code, Role, Time};
 
 /// A task goes to no more servers than this, however many reject it.
@@ -36,7 +36,7 @@ impl<C: Code, T> Tasks<C, T> {
     /// Which job goes where, or `None` if the task has joined the backlog.
     pub(super) fn place(
         &mut self,
-        id: JobId,
+        id: TaskId,
         why: Reason,
         has_waited: bool,
         now: Time,
@@ -84,7 +84,7 @@ impl<C: Code, T> Tasks<C, T> {
 
     /// The most faithful job that can still be in time there. For a query that may be a smaller one than
     /// its own: the parity model's, on a group of one.
-    fn best_job(&self, id: JobId, route: &Route, now: Time) -> Attempt {
+    fn best_job(&self, id: TaskId, route: &Route, now: Time) -> Attempt {
         let task @ Task { schedule, .. } = &self.table[&id];
         let version = self.cx.versions.get(task.code.digest()).expect("its task keeps it");
         let Schedule { began, slack, expires, timing, .. } = *schedule;
@@ -152,7 +152,7 @@ impl<C: Code, T> Tasks<C, T> {
     /// The longest queue that its server is to let the job join.
     pub(super) fn patience(
         &self,
-        id: JobId,
+        id: TaskId,
         (priority, route): (Priority, &Route),
         attempt: &Attempt,
         now: Time,
@@ -189,7 +189,7 @@ impl<C: Code, T> Tasks<C, T> {
     }
 
     /// Whether the model is too slow for the task, and no more answers may be rebuilt for that.
-    pub(super) fn is_rebuild_budget_spent(&self, id: JobId) -> bool {
+    pub(super) fn is_rebuild_budget_spent(&self, id: TaskId) -> bool {
         let Task { code, tenant, schedule: Schedule { began, timing, expires, .. }, .. } =
             &self.table[&id];
         let is_spent = |it: &Version<C>| it.rebuilt_used(*tenant) > 1.0;
@@ -219,7 +219,7 @@ impl<C: Code, T> Tasks<C, T> {
     /// A server that has not had the task, and if possible runs nothing else that could answer it.
     fn route(
         &mut self,
-        id: JobId,
+        id: TaskId,
         why: Reason,
         depth: Option<Duration>,
         now: Time,

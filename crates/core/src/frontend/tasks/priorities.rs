@@ -4,7 +4,8 @@ use super::Tasks;
 use super::task::{Precedence, Task};
 use super::timers::Timer;
 use crate::frontend::plan::Schedule;
-use crate::protocol::{JobId, LinkId, Priority};
+use crate::frontend::servers::TaskId;
+use crate::protocol::{LinkId, Priority};
 use crate::{Code, Time};
 
 /// A query yields on any lane only while it has time for this many of its jobs.
@@ -14,7 +15,7 @@ const FLOODS_BELOW_TURNS: u32 = 2;
 
 impl<C: Code, T> Tasks<C, T> {
     /// Defers a new query, if its job would hold a lane for longer than another model's can wait.
-    pub(super) fn defer_if_slow(&mut self, id: JobId, now: Time) {
+    pub(super) fn defer_if_slow(&mut self, id: TaskId, now: Time) {
         let task = self.table.get_mut(&id).expect("it has just been added");
         let Schedule { timing, slack, expires, .. } = task.schedule;
         let version = self.cx.versions.get_or_add(&task.code);
@@ -52,7 +53,7 @@ impl<C: Code, T> Tasks<C, T> {
 
     /// On the last lane, a deferred query yields however little time it has left. Otherwise a few
     /// that come together would shut the other model out. Other tenants' jobs pass a flood's at servers.
-    pub(super) fn priority_of_job(&self, id: JobId, link: LinkId, now: Time) -> Priority {
+    pub(super) fn priority_of_job(&self, id: TaskId, link: LinkId, now: Time) -> Priority {
         let task @ Task { code, priority, head_start, schedule, .. } = &self.table[&id];
         let yields =
             task.is_deferred() && self.cx.servers.may_be_the_last_lane(link, code.digest());
@@ -65,7 +66,7 @@ impl<C: Code, T> Tasks<C, T> {
     }
 
     /// A deferred query no longer has time to yield.
-    pub(super) fn restore_priority(&mut self, id: JobId, priority: Priority, now: Time) {
+    pub(super) fn restore_priority(&mut self, id: TaskId, priority: Priority, now: Time) {
         let Some(task) = self.table.get_mut(&id) else { return };
         (task.priority, task.rejections) = (priority, 0);
         if task.awaits_a_lane() {

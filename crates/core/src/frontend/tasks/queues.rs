@@ -8,7 +8,8 @@ use smallvec::SmallVec;
 
 use super::task::{CopyKey, QueueId, Reason};
 use crate::frontend::api::Tenant;
-use crate::protocol::{JobId, Priority};
+use crate::frontend::servers::TaskId;
+use crate::protocol::Priority;
 use crate::{Fingerprint, Time};
 
 /// A job cannot go where its task has another, so a free lane is tried on this many of each queue.
@@ -19,7 +20,7 @@ const TRUSTED_FOR: Duration = Duration::from_secs(5);
 #[derive(Default)]
 pub struct Backlog {
     /// Each is sorted by when its tasks are due, and is removed once it is empty.
-    pub queues: BTreeMap<QueueId, BTreeSet<(Time, JobId)>>,
+    pub queues: BTreeMap<QueueId, BTreeSet<(Time, TaskId)>>,
     /// When some server's queue will be short enough for one of them.
     pub wake_at: Option<Time>,
     /// From 0 to 1, and drawn afresh whenever a task leaves. It keeps frontends from sending in step.
@@ -32,7 +33,7 @@ impl Backlog {
     }
 
     /// The first few of each queue, the most urgent first.
-    pub fn first(&self) -> SmallVec<[(Priority, Time, JobId); 8]> {
+    pub fn first(&self) -> SmallVec<[(Priority, Time, TaskId); 8]> {
         let mut first = SmallVec::from_iter(self.queues.iter().flat_map(|(queue, jobs)| {
             jobs.iter().take(LOOK_AHEAD).map(|&(due, id)| (queue.0, due, id))
         }));
@@ -53,10 +54,10 @@ pub struct Copies {
 
 #[derive(Default)]
 pub struct Queries {
-    pub sent: SmallVec<[JobId; 2]>,
+    pub sent: SmallVec<[TaskId; 2]>,
     /// All that have asked for a job and not yet ended, and those of them that were told to wait.
-    pub unanswered: BTreeSet<JobId>,
-    pub waiting: BTreeMap<JobId, Reason>,
+    pub unanswered: BTreeSet<TaskId>,
+    pub waiting: BTreeMap<TaskId, Reason>,
 }
 
 impl Copies {

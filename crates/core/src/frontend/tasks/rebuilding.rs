@@ -8,17 +8,18 @@ use crate::frontend::checks::Unchecked;
 use crate::frontend::groups::Group;
 use crate::frontend::plan::Schedule;
 use crate::frontend::quarantine::Limit;
-use crate::frontend::servers::Flight;
+use crate::frontend::servers::{Flight, TaskId};
 use crate::frontend::versions::Version;
-use crate::protocol::JobId;
 use crate::{Code, Role, Time};
 
 /// Reconstructions leave early for a proxy only while less than this share of their budget is used.
 const MOST_USED_EARLY: f32 = 0.9;
+/// Until a version has been timed, another job needs the time of so many of its first runs.
+const UNTIMED_RUNS: u32 = 4;
 
 impl<C: Code, T> Tasks<C, T> {
     /// Answers the query with a reconstruction, if there is one and it is time.
-    pub(super) fn rebuild_if_due(&mut self, id: JobId, now: Time) {
+    pub(super) fn rebuild_if_due(&mut self, id: TaskId, now: Time) {
         if !self.group_of(id).is_some_and(Group::can_rebuild) {
             return;
         }
@@ -34,7 +35,7 @@ impl<C: Code, T> Tasks<C, T> {
 
     /// Rebuilding is for servers that stall or die. Where it would stand in for a model that is too
     /// slow, or for servers that are too few, only so many answers may be rebuilt.
-    fn pay_for_reconstruction(&mut self, id: JobId, now: Time) -> bool {
+    fn pay_for_reconstruction(&mut self, id: TaskId, now: Time) -> bool {
         let task = &self.table[&id];
         let Schedule { timing, began, expires, .. } = task.schedule;
         let own = || self.flights_of(id).filter(|(_, it)| it.role == Role::Model);
@@ -56,7 +57,7 @@ impl<C: Code, T> Tasks<C, T> {
     }
 
     /// What the query could be answered with now, that its client would take.
-    pub(super) fn reconstruction(&mut self, id: JobId) -> Option<Answer<C>> {
+    pub(super) fn reconstruction(&mut self, id: TaskId) -> Option<Answer<C>> {
         let task = &self.table[&id];
         let least = task.client.as_ref().filter(|_| task.may_rebuild)?.min_confidence;
         let agreement = self.cx.versions.get_or_add(&task.code).tenants.agreement_of(task.tenant);
@@ -67,29 +68,39 @@ impl<C: Code, T> Tasks<C, T> {
         (answer.reconstruction.as_ref()?.confidence >= least).then_some(answer)
     }
 
-    /// A reconstruction waits for the exact output for as long as that is likely to come.
-    fn hold_until(&self, id: JobId) -> Time {
-        let schedule = &self.table[&id].schedule;
-        let exact =
-            self.flights_of(id).filter(|(_, it)| it.role == Role::Model && !self.rules.is_blind);
+    /// A reconstruction waits while the query has time for another job, whatever keeps it from having
+    /// one now. After that it waits for as long as an exact output is likely to come.
+    fn hold_until(&self, id: TaskId) -> Time {
+        let Task { schedule, setback, .. } = &self.table[&id];
+        let jobs = self.flights_of(id).map(|(_, it)| it).chain(self.flights_of_copies(id));
+        let exact = jobs.filter(|it| it.role == Role::Model && !self.rules.is_blind);
         let is_likely =
             |it: &Flight| !it.written_off && it.sent_at + schedule.timing.median < schedule.expires;
         let holds =
-            exact.map(|(_, it)| if is_likely(it) { schedule.expires } else { schedule.overdue_at });
-        let for_a_lane = self.table[&id].awaits_a_lane().then(|| self.can_run_again_until(id));
-        holds.chain(for_a_lane).max().unwrap_or(schedule.began).min(self.latest_rebuild(id))
+            exact.map(|it| if is_likely(it) { schedule.expires } else { schedule.overdue_at });
+        // A hasty query had a smaller job because no lane would have opened in time for its own.
+        let has_no_lane = *setback == Setback::CrowdedOut && !schedule.is_patient(schedule.began);
+        let least = if has_no_lane { schedule.began } else { self.can_run_again_until(id) };
+        holds.fold(least, Time::max).min(self.latest_rebuild(id))
     }
 
     /// Until this time a query that loses its job gets another, though it could be rebuilt. A blind
     /// policy sends none.
-    pub(super) fn can_run_again_until(&self, id: JobId) -> Time {
-        let Schedule { timing, began, expires, .. } = self.table[&id].schedule;
-        if self.rules.is_blind { began } else { expires - 2 * timing.nearly_all }
+    pub(super) fn can_run_again_until(&self, id: TaskId) -> Time {
+        let Task { code, schedule: Schedule { timing, began, expires, .. }, .. } = &self.table[&id];
+        // The guess for a version that has not been timed would leave no query any time.
+        let needed = if timing.measured {
+            2 * timing.nearly_all
+        } else {
+            let run = self.cx.versions.get(code.digest()).and_then(|it| it.latency.median_run());
+            run.map_or(timing.median, |it| UNTIMED_RUNS * it)
+        };
+        if self.rules.is_blind { *began } else { *expires - needed }
     }
 
     /// An answer that leaves for a proxy at the last moment often comes too late. So a reconstruction
     /// leaves sooner, unless that could use up those that are allowed.
-    fn latest_rebuild(&self, id: JobId) -> Time {
+    fn latest_rebuild(&self, id: TaskId) -> Time {
         let task @ Task { schedule: Schedule { timing, began, expires, .. }, .. } =
             &self.table[&id];
         let has_spare = |it: &Version<C>| it.rebuilt_used(task.tenant) < MOST_USED_EARLY;
@@ -100,8 +111,9 @@ impl<C: Code, T> Tasks<C, T> {
 
     /// The task is about to end. If it has no exact output but could be rebuilt, that is kept until
     /// its own job ends. One that has not started is cancelled, so now and then it gets another.
-    pub(super) fn check_later(&mut self, id: JobId, outcome: &Result<Answer<C>, Miss>, now: Time) {
-        let is_running = self.flights_of(id).any(|(_, it)| it.role == Role::Model);
+    pub(super) fn check_later(&mut self, id: TaskId, outcome: &Result<Answer<C>, Miss>, now: Time) {
+        let own = self.flights_of(id).map(|(_, it)| it).filter(|it| it.role == Role::Model);
+        let running = own.min_by_key(|it| it.stalled).map(|it| it.job);
         let rebuilt = match outcome {
             Ok(Answer { reconstruction: Some(_), output }) => Some(output.clone()),
             Err(_) => self.group_of(id).and_then(|it| Some(it.rebuild_member(id)?.output)),
@@ -120,7 +132,7 @@ impl<C: Code, T> Tasks<C, T> {
             .as_ref()
             .ok()
             .and_then(|_| unchecked.served(&mut self.cx, kept_back, takes, now));
-        if let Some(job) = check.or(is_running.then_some(id)) {
+        if let Some(job) = check.or(running) {
             let is_check = check.is_some();
             self.checks.reconstructions.expect(job, Unchecked { is_check, ..unchecked });
         }

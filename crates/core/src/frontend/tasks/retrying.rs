@@ -9,8 +9,7 @@ use crate::frontend::api::{Cause, Refusal};
 use crate::frontend::groups::Group;
 use crate::frontend::plan::Schedule;
 use crate::frontend::quarantine::Limit;
-use crate::frontend::servers::Flight;
-use crate::protocol::JobId;
+use crate::frontend::servers::{Flight, TaskId};
 use crate::{Code, Time};
 
 /// A query that is refused a re-send asks again this often, for as long as it has time.
@@ -19,7 +18,7 @@ const RETRY_EVERY: Duration = Duration::from_millis(100);
 impl<C: Code, T> Tasks<C, T> {
     /// For a task that has lost a job or its cover. It gets another job, unless something that we
     /// count on will answer it.
-    pub(super) fn try_again(&mut self, id: JobId, or_else: Refusal, now: Time) {
+    pub(super) fn try_again(&mut self, id: TaskId, or_else: Refusal, now: Time) {
         let Some(task) = self.table.get(&id) else { return };
         let may_rebuild = task.may_rebuild;
         let could_answer = |it: &Flight| !it.written_off && (it.role == task.role || may_rebuild);
@@ -45,7 +44,7 @@ impl<C: Code, T> Tasks<C, T> {
     }
 
     /// There was no server, no room or no re-send for a task whose other jobs may never end.
-    pub(super) fn retry_later(&mut self, id: JobId, now: Time) {
+    pub(super) fn retry_later(&mut self, id: TaskId, now: Time) {
         let task = self.table.get_mut(&id).filter(|it| it.retry.at <= now);
         if let Some(task) = task {
             task.retry.at = now + RETRY_EVERY;
@@ -53,23 +52,21 @@ impl<C: Code, T> Tasks<C, T> {
         }
     }
 
-    pub(super) fn retry(&mut self, id: JobId, now: Time) {
+    pub(super) fn retry(&mut self, id: TaskId, now: Time) {
         self.forget_rejections(id);
         self.try_again(id, Refusal::Unavailable, now);
     }
 
     /// Lets the task ask the servers that rejected it again, since they may have room by now.
-    pub(super) fn forget_rejections(&mut self, id: JobId) {
-        if let Some(Task { tried, failed_on, rejections, priority, .. }) = self.table.get_mut(&id) {
-            *rejections *= usize::from(priority.yields());
-            tried.retain(|link| {
-                failed_on.contains(link) || self.cx.servers.flight(*link, id).is_some()
-            });
+    pub(super) fn forget_rejections(&mut self, id: TaskId) {
+        if let Some(task) = self.table.get_mut(&id) {
+            task.rejections *= usize::from(task.priority.yields());
+            task.allow_again(&self.cx.servers, |task, link| !task.failed_on.contains(&link));
         }
     }
 
     /// The task turns to its cover, or is refused if nothing could answer it.
-    pub(super) fn give_up_if_hopeless(&mut self, id: JobId, refusal: Refusal, now: Time) {
+    pub(super) fn give_up_if_hopeless(&mut self, id: TaskId, refusal: Refusal, now: Time) {
         self.rebuild_if_due(id, now);
         let Some(task) = self.table.get(&id) else { return };
         if task.awaits_a_lane() || self.flights_of(id).next().is_some() {
@@ -106,7 +103,7 @@ impl<C: Code, T> Tasks<C, T> {
 
     /// We have been without a server for so long that we may be the one who is cut off. A proxy takes an
     /// `overloaded` call to another frontend, in the first half of its time. So no server must have reported it.
-    fn is_better_off_elsewhere(&self, id: JobId, now: Time) -> bool {
+    fn is_better_off_elsewhere(&self, id: TaskId, now: Time) -> bool {
         let task @ Task { schedule: Schedule { began, expires, .. }, .. } = &self.table[&id];
         task.retry.is_forced
             && task.is_from_a_proxy()
@@ -117,14 +114,14 @@ impl<C: Code, T> Tasks<C, T> {
     }
 
     /// Whether it has no server, and its client would still have time to go elsewhere after the wait.
-    pub(super) fn may_await_renewal(&self, id: JobId, now: Time) -> bool {
+    pub(super) fn may_await_renewal(&self, id: TaskId, now: Time) -> bool {
         let Task { code, schedule, .. } = &self.table[&id];
         now < self.renewal_due
             && self.renewal_due < schedule.safe_start
             && self.cx.servers.holding(code.digest()) == 0
     }
 
-    pub(super) fn await_renewal(&mut self, id: JobId, now: Time) {
+    pub(super) fn await_renewal(&mut self, id: TaskId, now: Time) {
         self.table.entry(id).and_modify(|it| it.waiting_for = WaitingFor::Renewal);
         self.retry_later(id, now);
     }

@@ -11,8 +11,8 @@ use crate::frontend::api::Refusal;
 use crate::frontend::context::SLOWEST_HEARTBEAT;
 use crate::frontend::plan::Schedule;
 use crate::frontend::quarantine::Limit;
-use crate::frontend::servers::{Flight, Pace, Route, Watch};
-use crate::protocol::{Job, JobId, LinkId, ToServer};
+use crate::frontend::servers::{Flight, Pace, Route, TaskId, Watch};
+use crate::protocol::{Job, ToServer};
 use crate::{Code, Role, Time};
 
 /// From this round trip on, cores are watched more closely.
@@ -22,7 +22,7 @@ const HANGS_AFTER: Duration = Duration::from_millis(300);
 
 impl<C: Code, T> Tasks<C, T> {
     /// Sends one more job for the task, has it wait for a lane, or says why there is none.
-    pub(super) fn next_job(&mut self, id: JobId, why: Reason, now: Time) -> Result<(), Refusal> {
+    pub(super) fn next_job(&mut self, id: TaskId, why: Reason, now: Time) -> Result<(), Refusal> {
         let waited_for = self.leave_backlog(id);
         let why = match waited_for.or_else(|| self.stop_waiting_for_copy(id)) {
             Some(waited_for) if why == Reason::Hedge => waited_for,
@@ -69,20 +69,20 @@ impl<C: Code, T> Tasks<C, T> {
     }
 
     /// How the quarantine limits the task. A parity query has no limit, since its members' were heeded.
-    pub(super) fn limit_of(&self, id: JobId, now: Time) -> Limit {
+    pub(super) fn limit_of(&self, id: TaskId, now: Time) -> Limit {
         let query = Some(&self.table[&id]).filter(|it| it.role == Role::Model);
         query.map_or(Limit::None, |it| self.quarantine.limit(|| it.fingerprint(), now))
     }
 
     /// Whether its jobs must stay off the backends. A parity query's must if any member's do.
-    pub(super) fn is_cpu_only(&self, id: JobId, now: Time) -> bool {
+    pub(super) fn is_cpu_only(&self, id: TaskId, now: Time) -> bool {
         let cpu_only = &self.cx.cpu_only;
         let inputs = |it: &Task<C, T>| it.fingerprints(Role::Model);
         !cpu_only.is_empty()
             && self.table.get(&id).into_iter().flat_map(inputs).any(|it| cpu_only.contains(it, now))
     }
 
-    fn send(&mut self, id: JobId, route: Route, attempt: Attempt, now: Time) {
+    fn send(&mut self, id: TaskId, route: Route, attempt: Attempt, now: Time) {
         let Attempt { role, schedule, wait, start_by, .. } = attempt;
         let Schedule { mut timing, expires, .. } = schedule;
         let task = self.table.get_mut(&id).expect("it has been placed");
@@ -104,7 +104,10 @@ impl<C: Code, T> Tasks<C, T> {
 
         let is_alone = self.healthy_jobs(id) == 0;
         let cpu_only = self.is_cpu_only(id, now);
+        let job = self.cx.fresh_id();
         let task = self.table.get_mut(&id).expect("it was just there");
+        task.jobs.retain(|&mut (link, job)| self.cx.servers.flight(link, job).is_some());
+        task.jobs.push((route.place.link, job));
         task.tried.push(route.place.link);
         task.servers_left -= 1;
         (task.retry.is_forced, task.waiting_for) = (false, WaitingFor::Nothing);
@@ -135,7 +138,7 @@ impl<C: Code, T> Tasks<C, T> {
         // One that is long overdue must show before it expires whether its server or its model is slow.
         let slowest = timing.overdue.max((expires - now) / 4).min(SLOWEST_HEARTBEAT);
         let job = Job {
-            id,
+            id: job,
             bundle: task.code.digest(),
             role,
             input,
@@ -163,7 +166,8 @@ impl<C: Code, T> Tasks<C, T> {
         // A wait for the next batch is part of every query's time, so the planner must see it.
         let planned_wait = wait * (!route.is_batch).into();
         let hangs_at = now + wait + timing.overdue * timing.measured.into() + HANGS_AFTER;
-        let flight = Flight { planned_wait, hangs_at, watch, ..Flight::of(&job, expires) };
+        let flight =
+            Flight { task: id, planned_wait, hangs_at, watch, ..Flight::of(&job, expires) };
         // A queue that hides the round trip moves at the pace of its jobs alone.
         let turn = timing.turn.saturating_sub(timing.round_trip).max(timing.turn / 8);
         self.cx.launch(
@@ -174,7 +178,7 @@ impl<C: Code, T> Tasks<C, T> {
         );
     }
 
-    fn pay_for(&mut self, id: JobId, why: Reason, role: Role) -> Result<(), Refusal> {
+    fn pay_for(&mut self, id: TaskId, why: Reason, role: Role) -> Result<(), Refusal> {
         // A job that takes the place of one that has ended adds nothing to the servers' load.
         let is_free = self.flights_of(id).next().is_none();
         let version = self.cx.versions.get_or_add(&self.table[&id].code);
@@ -195,11 +199,11 @@ impl<C: Code, T> Tasks<C, T> {
     }
 
     /// Cancels what is left of a task's jobs.
-    pub(super) fn cancel(&mut self, id: JobId, now: Time) {
-        let links: SmallVec<[LinkId; 2]> = self.flights_of(id).map(|(at, _)| at.link).collect();
-        for link in links {
-            self.cx.servers.cancel(link, id, now);
-            self.cx.send(link, ToServer::Cancel(id));
+    pub(super) fn cancel(&mut self, id: TaskId, now: Time) {
+        let jobs = self.flights_of(id).map(|(at, flight)| (at.link, flight.job));
+        for (link, job) in SmallVec::<[_; 2]>::from_iter(jobs) {
+            self.cx.servers.cancel(link, job, now);
+            self.cx.send(link, ToServer::Cancel(job));
         }
     }
 }

@@ -9,15 +9,15 @@ use smallvec::SmallVec;
 use crate::frontend::api::{Action, Answer, Cause, Miss, Refusal, Tenant};
 use crate::frontend::groups::GroupId;
 use crate::frontend::plan::{Plan, Schedule};
-use crate::frontend::servers::Witness;
+use crate::frontend::servers::{Flight, Place, Servers, Witness};
 use crate::point::ServerId;
-use crate::protocol::{Keep, LinkId, Priority, Tag};
+use crate::protocol::{JobId, Keep, LinkId, Priority, Tag};
 use crate::{Code, Digest, Fingerprint, Role, Time};
 
 /// After this many rejections a query asks no server twice, and a job that yields waits before each try.
 pub const MOST_REJECTIONS: usize = 6;
 
-/// A query's prediction, or a group's parity. Its jobs share its id, as no server holds two.
+/// A query's prediction, or a group's parity.
 pub struct Task<C: Code, T> {
     // What is wanted, and by whom.
     pub code: Arc<C>,
@@ -50,7 +50,9 @@ pub struct Task<C: Code, T> {
     pub copy_key: Option<CopyKey>,
 
     // Where it may run.
-    /// Where its jobs have been sent.
+    /// Its jobs. Those that have ended are removed only as the next leaves.
+    pub jobs: SmallVec<[(LinkId, JobId); 2]>,
+    /// The servers that it does not ask again. Only [`allow_again`](Self::allow_again) removes any.
     pub tried: SmallVec<[LinkId; 2]>,
     /// The servers that it may not use, so that its request cannot crash every backend.
     pub kept_back: SmallVec<[ServerId; 1]>,
@@ -177,6 +179,7 @@ impl<C: Code, T> Task<C, T> {
             cover: Cover::None,
             kept_back: SmallVec::new(),
             copy_key: None,
+            jobs: SmallVec::new(),
             tried: SmallVec::new(),
             servers_left: 1,
             servers_then: 0,
@@ -190,6 +193,24 @@ impl<C: Code, T> Task<C, T> {
             paused_before: Duration::ZERO,
             client: None,
         }
+    }
+
+    /// Its jobs that no server has ended yet.
+    pub fn flights<'a>(
+        &'a self,
+        servers: &'a Servers,
+    ) -> impl Iterator<Item = (Place, &'a Flight)> {
+        self.jobs.iter().filter_map(|&(link, job)| servers.flight(link, job))
+    }
+
+    pub fn runs_on(&self, link: LinkId, servers: &Servers) -> bool {
+        self.flights(servers).any(|(at, _)| at.link == link)
+    }
+
+    /// Lets it ask some of the servers that it has tried again, but never one that still has a job of it.
+    pub fn allow_again(&mut self, servers: &Servers, is_allowed: impl Fn(&Self, LinkId) -> bool) {
+        let stays = |&link: &LinkId| !is_allowed(self, link) || self.runs_on(link, servers);
+        self.tried = self.tried.iter().copied().filter(stays).collect();
     }
 
     pub fn fingerprint(&self) -> Fingerprint {
@@ -240,8 +261,7 @@ impl<C: Code, T> Task<C, T> {
 
     /// A job that overran has cost a worker, so it counts among the task's servers. The last job does
     /// not yield, or a slow input might never be answered, nor a hanging one quarantined.
-    pub fn note_overrun(&mut self, link: LinkId) {
-        self.tried.retain(|tried| *tried != link);
+    pub fn note_overrun(&mut self) {
         if self.servers_left == 1 {
             self.priority = Priority::LIVE;
             if self.is_deferred() {

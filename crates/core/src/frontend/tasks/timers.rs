@@ -3,26 +3,27 @@ use std::collections::BinaryHeap;
 
 use crate::Time;
 use crate::frontend::groups::GroupId;
-use crate::protocol::{JobId, Priority};
+use crate::frontend::servers::TaskId;
+use crate::protocol::Priority;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Timer {
     /// The group's parity query can wait no longer.
     Seal(GroupId),
     /// The query gets the second job or the seat that was planned for it.
-    Cover(JobId),
+    Cover(TaskId),
     /// A second job or a parity query has waited for the rest of its request's rows.
-    Spare(JobId),
+    Spare(TaskId),
     /// The query is overdue, and a reconstruction may answer it.
-    Rebuild(JobId),
+    Rebuild(TaskId),
     /// A query no longer has time to be stopped and run again, or to wait for a job that could be.
     /// It takes this priority.
-    RestorePriority(JobId, Priority),
+    RestorePriority(TaskId, Priority),
     /// There may be a server, or a re-send to spare, by now.
-    Retry(JobId),
-    Expire(JobId),
+    Retry(TaskId),
+    Expire(TaskId),
     /// One of many jobs that ran into trouble at once, and whether its server had stalled.
-    Trouble(JobId, bool),
+    Trouble(TaskId, bool),
     /// Nobody has come to fill a group that must be full, and its inputs should be let go.
     Discard(GroupId),
 }

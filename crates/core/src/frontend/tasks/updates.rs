@@ -7,7 +7,7 @@ use super::task::{Cover, Setback, Task};
 use crate::frontend::api::Refusal;
 use crate::frontend::checks::Case;
 use crate::frontend::plan::Sample;
-use crate::frontend::servers::{Disconnect, FailedRecheck, Flight, Verdict};
+use crate::frontend::servers::{Disconnect, FailedRecheck, Flight, TaskId, Verdict};
 use crate::protocol::{
     DropReason, JobId, LinkId, Passing, Priority, RanOn, Sharing, ToFrontend, Update,
 };
@@ -41,7 +41,7 @@ impl<C: Code, T> Tasks<C, T> {
                 }
                 let flight = self.cx.servers.land(link, job, now).expect("it has been checked");
                 self.note_trip(&flight, queued + ran, now);
-                self.note_for_copies(job);
+                self.note_for_copies(flight.task);
                 if ran_on == RanOn::CpuAfterFailure {
                     self.inputs_of(&flight).for_each(|input| self.cx.cpu_only.flag(input, now));
                 } else if !(flight.cpu_only && ran_on == RanOn::Cpu) {
@@ -93,15 +93,16 @@ impl<C: Code, T> Tasks<C, T> {
         bundle: Digest,
         output: &C::Output,
     ) -> Option<Disconnect> {
-        // A task keeps its code, though its version be dropped. Without either, nobody gets the output.
-        let code = self.table.get(&job).map(|task| &task.code);
-        let code = code.or_else(|| Some(&self.cx.versions.get(bundle)?.code));
-        let is_plausible = |role| code.is_none_or(|code| code.is_plausible(role, output));
-        match self.cx.servers.flight(link, job) {
-            Some((_, flight)) if flight.bundle != bundle => Some(Disconnect::WrongBundle),
-            Some((_, flight)) if is_plausible(flight.role) => None,
-            _ => Some(Disconnect::Garbage),
+        let Some((_, flight)) = self.cx.servers.flight(link, job) else {
+            return Some(Disconnect::Garbage);
+        };
+        if flight.bundle != bundle {
+            return Some(Disconnect::WrongBundle);
         }
+        // A task keeps its code, though its version be dropped. Without either, nobody gets the output.
+        let code = self.table.get(&flight.task).map(|task| &task.code);
+        let code = code.or_else(|| Some(&self.cx.versions.get(bundle)?.code))?;
+        (!code.is_plausible(flight.role, output)).then_some(Disconnect::Garbage)
     }
 
     fn record_latency(
@@ -153,9 +154,9 @@ impl<C: Code, T> Tasks<C, T> {
         now: Time,
     ) {
         self.checks.job_done(&mut self.cx, (link, flight), &output, now);
-        let copies = (flight.role == Role::Model).then(|| self.unanswered_copies(flight.job));
+        let copies = (flight.role == Role::Model).then(|| self.unanswered_copies(flight.task));
         let copies = Vec::from_iter(copies.into_iter().flatten().map(|it| (it, output.clone())));
-        let is_harmless = self.any_task(flight.job).is_some_and(|it| it.is_harmless);
+        let is_harmless = self.any_task(flight.task).is_some_and(|it| it.is_harmless);
         self.use_output(link, flight, output, is_proven, now);
         for (copy, output) in copies {
             if let Some(task) = self.table.get_mut(&copy) {
@@ -173,7 +174,7 @@ impl<C: Code, T> Tasks<C, T> {
         is_proven: bool,
         now: Time,
     ) {
-        let id = flight.job;
+        let id = flight.task;
         let Some(task) = self.table.get_mut(&id) else { return };
         if let (Role::Model, Role::Parity(size)) = (task.role, flight.role) {
             return self.smaller_job_done(id, size, output, now);
@@ -192,7 +193,7 @@ impl<C: Code, T> Tasks<C, T> {
 
     /// Runs a task that has just been answered, and so is known to be harmless, on one more server:
     /// one that gets no other way to show that it has recovered, or now and then any of its class.
-    fn spot_check(&mut self, id: JobId, link: LinkId, output: &C::Output, now: Time) {
+    fn spot_check(&mut self, id: TaskId, link: LinkId, output: &C::Output, now: Time) {
         let (Task { code, role, input, .. }, cx) = (&self.table[&id], &mut self.cx);
         let Some(witness) = cx.servers.witness(link) else { return };
         let case = || Case::new(code.clone(), *role, input.clone(), (witness, output.clone()));
@@ -206,7 +207,7 @@ impl<C: Code, T> Tasks<C, T> {
         }
     }
 
-    fn smaller_job_done(&mut self, id: JobId, size: SizeId, output: C::Output, now: Time) {
+    fn smaller_job_done(&mut self, id: TaskId, size: SizeId, output: C::Output, now: Time) {
         let task = self.table.get_mut(&id).expect("its job was just done");
         if matches!(task.cover, Cover::Alone) && task.may_rebuild {
             let member = (id, task.input.clone());
