@@ -4,7 +4,6 @@ use bytes::Bytes;
 use hyper::HeaderMap;
 use hyper::header::CONTENT_TYPE;
 use memchr::memmem;
-use mime::Mime;
 use tailcut_transport::BACKGROUND;
 use tailcut_transport::error::{Error, Reason};
 
@@ -13,11 +12,21 @@ use crate::edge::options::check_misplaced;
 const MOST_FIELDS: usize = 64;
 const MOST_HEADERS: usize = 8;
 
-/// What parts the body's fields, if it says that it is a form.
+/// What parts the body's fields, if it says that it is a form. Java's clients leave out the quotes that
+/// a boundary with `=` should have, so a strict parser will not do.
 pub fn boundary(headers: &HeaderMap) -> Option<String> {
-    let kind: Mime = headers.get(CONTENT_TYPE)?.to_str().ok()?.parse().ok()?;
-    let boundary = || kind.get_param(mime::BOUNDARY).map(|it| it.to_string()).unwrap_or_default();
-    (kind.type_() == mime::MULTIPART).then(boundary)
+    let kind = headers.get(CONTENT_TYPE)?.to_str().ok()?;
+    after(kind, "multipart/").map(|_| parameter(kind, "boundary=").unwrap_or_default().into())
+}
+
+/// What follows `start` in the first of a header's parameters that begins so, without its quotes.
+fn parameter<'a>(header: &'a str, start: &str) -> Option<&'a str> {
+    header.split(';').find_map(|it| after(it, start)).map(|it| it.trim_matches('"'))
+}
+
+fn after<'a>(text: &'a str, start: &str) -> Option<&'a str> {
+    let (head, rest) = text.trim().split_at_checked(start.len())?;
+    head.eq_ignore_ascii_case(start).then_some(rest)
 }
 
 /// The form's files, of which there may be `most`, or else its only field.
@@ -30,15 +39,17 @@ pub fn photos(body: &Bytes, boundary: &str, most: usize) -> Result<Vec<Bytes>, E
         ))
     })?;
     if fields.len() > 1 {
-        for Field { name, content, .. } in fields.iter().filter(|field| !field.is_file) {
-            check_misplaced(name, "in a form")?;
-            if changes_the_answer(name, content) {
+        // Whatever is sent under a photo's name has a place among the answers, even if it is empty.
+        let names = Vec::from_iter(fields.iter().filter(|it| it.is_file).map(|it| it.name.clone()));
+        let is_text = |field: &mut Field| !field.is_file && !names.contains(&field.name);
+        for Field { name, content, .. } in fields.extract_if(.., is_text) {
+            check_misplaced(&name, "in a form")?;
+            if changes_the_answer(&name, content) {
                 return Err(Error::bad_input(format!(
                     "`{name}` is not read in a form; put it in the URL"
                 )));
             }
         }
-        fields.retain(|field| field.is_file);
     }
     if fields.is_empty() {
         return Err(Error::bad_input("the form has 0 files; give each photo's field a `filename`"));
@@ -61,6 +72,7 @@ fn changes_the_answer(name: &str, value: &[u8]) -> bool {
 
 struct Field<'a> {
     name: String,
+    /// A `filename` is optional, so its type or its bytes may say so too.
     is_file: bool,
     content: &'a [u8],
 }
@@ -85,7 +97,8 @@ fn fields<'a>(body: &'a [u8], boundary: &str, most_files: usize) -> Option<Vec<F
 }
 
 fn field(part: &[u8]) -> Option<Field<'_>> {
-    const LONGEST_DISPOSITION: usize = 1024;
+    /// No more is read of a header, or of the content.
+    const LOOKED_AT: usize = 1024;
 
     let mut headers = [httparse::EMPTY_HEADER; MOST_HEADERS];
     let httparse::Status::Complete((length, headers)) =
@@ -93,13 +106,16 @@ fn field(part: &[u8]) -> Option<Field<'_>> {
     else {
         return None;
     };
-    let value =
-        headers.iter().find(|it| it.name.eq_ignore_ascii_case("content-disposition"))?.value;
-    let disposition = String::from_utf8_lossy(&value[..value.len().min(LONGEST_DISPOSITION)]);
-    let parameter = |start| disposition.split(';').find_map(|it| it.trim().strip_prefix(start));
-    Some(Field {
-        name: parameter("name=").unwrap_or_default().trim_matches('"').into(),
-        is_file: parameter("filename").is_some(),
-        content: &part[length..],
-    })
+    let start = |bytes: &[u8]| bytes.len().min(LOOKED_AT);
+    let header = |name| {
+        let value = headers.iter().find(|it| it.name.eq_ignore_ascii_case(name))?.value;
+        Some(String::from_utf8_lossy(&value[..start(value)]))
+    };
+    let (disposition, content) = (header("content-disposition")?, &part[length..]);
+    let is_file = parameter(&disposition, "filename").is_some()
+        || header("content-type").is_some_and(|it| after(&it, "image/").is_some())
+        // Every photo's format has a zero near its start, and no text has.
+        || content[..start(content)].contains(&0);
+    let name = parameter(&disposition, "name=").unwrap_or_default().into();
+    Some(Field { name, is_file, content })
 }
