@@ -189,7 +189,7 @@ impl Code for Bundle {
     }
 
     fn distance(&self, a: &Output, b: &Output) -> f32 {
-        self.difference(a, b).share
+        self.disagreement(a, b).share
     }
 
     fn is_same(&self, role: Role, a: &Output, b: &Output) -> bool {

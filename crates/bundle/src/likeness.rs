@@ -85,6 +85,13 @@ impl Bundle {
         worst.unwrap_or(Difference::beyond_floats(if a == b { 0.0 } else { FLIPPED }))
     }
 
+    /// The same between two servers, which must also give the same labels and shapes. Another label adds
+    /// the least share that there is, so that any `--tolerance` allows it, and nothing else does.
+    pub fn disagreement(&self, a: &Output, b: &Output) -> Difference {
+        let labels = if self.unlike_labels(a, b).is_empty() { 0.0 } else { f32::MIN_POSITIVE };
+        self.difference(a, b).max(Difference::beyond_floats(labels))
+    }
+
     /// The places of the other outputs that differ in what [`difference`](Self::difference) passes over.
     pub fn unlike_labels(&self, a: &Output, b: &Output) -> Vec<usize> {
         let others = |output| self.others(output).unwrap_or_default();
@@ -115,8 +122,11 @@ impl Bundle {
 
 /// Whether two sound servers of the version could have given these.
 pub fn is_same(bundle: &Bundle, role: Role, a: &Output, b: &Output) -> bool {
-    let Difference { gap, share } = bundle.difference(a, b);
-    if role.is_parity() { share <= ROUNDING } else { gap <= PROMISED_GAP || share <= REORDERING }
+    let Difference { gap, share } = bundle.disagreement(a, b);
+    match role {
+        Role::Parity(_) => share <= ROUNDING,
+        Role::Model => gap <= PROMISED_GAP || gap.is_finite() && share <= REORDERING,
+    }
 }
 
 /// Whether the two shapes differ only in sides that the model leaves open.

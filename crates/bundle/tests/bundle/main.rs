@@ -2,6 +2,7 @@
 
 mod codes;
 mod damage;
+mod labels;
 mod rows;
 mod support;
 mod twins;

@@ -149,7 +149,7 @@ impl<C: Code, T> Frontend<C, T> {
         let mut suspects = Vec::from_iter(quarantine.to_share().iter().map(crashed));
         suspects.extend(quarantine.failures_to_share().iter().map(failed));
         suspects.extend(cx.cpu_only.to_share().iter().map(struck));
-        suspects.extend(checks.rechecks.to_share(cx.servers.fences()).map(culprit));
+        suspects.extend(checks.rechecks.to_share(&cx.servers).map(culprit));
         if suspects != self.shared {
             self.shared.clone_from(&suspects);
             cx.actions.push_back(Action::Share(suspects));

@@ -13,6 +13,7 @@ mod gray;
 mod harness;
 mod long_events;
 mod lost_backends;
+mod machines;
 mod neighbours;
 mod network;
 mod new_address;

@@ -13,11 +13,11 @@ use tailcut_core::protocol::{Class, RecheckId, Tag, Update};
 
 use crate::harness::{Harness, Multiply, Outcome, Sent, ring_of};
 
-const CPU: Class = Class::new(false, true);
+pub const CPU: Class = Class::new(false, true);
 const GPU: Class = Class::new(false, false);
 /// Simulated servers declare none.
 const CLASSES: [Option<Class>; 2] = [Some(CPU), None];
-const ODD: usize = 2;
+pub const ODD: usize = 2;
 
 fn fleet_of(policy: Policy, classes: &[Option<Class>]) -> Harness {
     let mut h = Harness::new(policy, 0, 1);
@@ -26,7 +26,7 @@ fn fleet_of(policy: Policy, classes: &[Option<Class>]) -> Harness {
     h
 }
 
-fn fleet(servers: usize, class: Option<Class>) -> Harness {
+pub fn fleet(servers: usize, class: Option<Class>) -> Harness {
     fleet_of(Policy::Plain, &vec![class; servers])
 }
 
@@ -40,18 +40,18 @@ fn end_jobs(h: &mut Harness, doubles: &mut impl FnMut(usize, i64) -> bool) {
 }
 
 #[derive(Debug, Default, PartialEq)]
-struct Seen {
-    doubled: usize,
-    refused: usize,
-    servers: usize,
+pub struct Seen {
+    pub doubled: usize,
+    pub refused: usize,
+    pub servers: usize,
 }
 
-fn right_from(servers: usize) -> Seen {
+pub fn right_from(servers: usize) -> Seen {
     Seen { servers, ..Seen::default() }
 }
 
 /// What clients got for so many queries, one each 10 ms.
-fn serve(h: &mut Harness, queries: usize, mut doubles: impl FnMut(usize, i64) -> bool) -> Seen {
+pub fn serve(h: &mut Harness, queries: usize, mut doubles: impl FnMut(usize, i64) -> bool) -> Seen {
     let (mut seen, mut used) = (Seen::default(), BTreeSet::new());
     for _ in 0..queries {
         let input = 1000 + h.outcomes.len() as i64;
@@ -71,7 +71,7 @@ fn is_odd(server: usize, _: i64) -> bool {
 }
 
 /// A frontend that has just contradicted this server, and the input that it did so on.
-fn contradicted(servers: usize, class: Option<Class>, wrong: usize) -> (Harness, i64) {
+pub fn contradicted(servers: usize, class: Option<Class>, wrong: usize) -> (Harness, i64) {
     let mut h = fleet(servers, class);
     while h.accused.is_empty() {
         serve(&mut h, 1, |server, _| server == wrong);
@@ -378,7 +378,8 @@ fn an_input_that_turns_harmful_ends_two_other_servers_or_the_contradicted_one_th
     assert_eq!(serve(h, 1000, |_, _| false), right_from(9));
 
     let (h, input) = &mut contradicted(5, Some(CPU), ODD);
-    assert_eq!((crashes(h), h.failed.len()), (3, 1));
+    assert_eq!((crashes(h), h.failed.len()), (3, 0));
+    assert_eq!(serve(h, 300, is_odd), right_from(4));
     h.query_with(7, |query| query.input = *input);
     end_jobs(h, &mut is_odd);
     assert_eq!(h.outcome(7), Some(&Outcome::Exact(*input)), "the input is in quarantine");

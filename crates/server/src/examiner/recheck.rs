@@ -110,7 +110,7 @@ impl Exam {
             match self.engine.run(Role::Model, input) {
                 Ok(ours) if self.bundle.is_same(Role::Model, &ours, agreed) => return Ok(()),
                 Ok(ours) => {
-                    let difference = self.bundle.difference(&ours, agreed);
+                    let difference = self.bundle.disagreement(&ours, agreed);
                     if self.tolerance.explains(difference.share) {
                         return Ok(());
                     }

@@ -1,4 +1,4 @@
-//! One input's outputs on several servers, and which of them most give.
+//! One input's outputs on several servers.
 
 use std::sync::Arc;
 
@@ -9,8 +9,6 @@ use crate::point::ServerId;
 use crate::protocol::{JobId, LinkId, Priority};
 use crate::{Code, Role, Time};
 
-/// No more servers than this run one input, however large the fleet.
-const MOST_ASKED: usize = 9;
 /// The input may have turned harmful, so a case ends once it has been on this many lost servers.
 const MOST_LOST: usize = 2;
 
@@ -83,20 +81,5 @@ impl<C: Code> Case<C> {
     pub fn report<T>(&self, cx: &mut Context<C, T>, finding: Finding, about: &[ServerId]) {
         let servers = about.iter().filter_map(|&it| cx.servers.find(it).cloned()).collect();
         cx.actions.push_back(Action::Found { finding, servers, code: self.code.clone() });
-    }
-
-    pub fn may_ask_another(&self) -> bool {
-        self.asked.len() < MOST_ASKED && !self.may_be_harmful()
-    }
-
-    /// The output that most servers give, whatever those that gave none and the `unasked` would say.
-    pub fn agreed(&self, unasked: usize) -> Option<&C::Output> {
-        let outputs = || self.answers.iter().map(|(_, output)| output);
-        let is_same = |a, b| self.code.is_same(self.role, a, b);
-        let support = |output| self.giving(output).count();
-        let first = outputs().max_by_key(|output| support(output))?;
-        let second = outputs().filter(|other| !is_same(first, other)).map(support).max();
-        let unknown = MOST_ASKED.min(self.asked.len() + unasked) - self.answers.len();
-        (support(first) > second.unwrap_or(0) + unknown).then_some(first)
     }
 }

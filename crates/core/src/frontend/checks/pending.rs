@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use super::case::Case;
-use crate::frontend::servers::{Culprit, FailedRecheck, ServerInfo, Verdict, Witness};
+use crate::frontend::servers::{
+    Culprit, FailedRecheck, MachineId, Machines, ServerInfo, Verdict, Witness,
+};
 use crate::numerics::Numerics;
 use crate::protocol::{JobId, LinkId, RecheckId};
 use crate::{Code, Fingerprint, Role, Time};
@@ -12,18 +14,21 @@ use crate::{Code, Fingerprint, Role, Time};
 const RUNS: u32 = 100;
 /// See [`Stage::Control`].
 const CONTROL_RUNS: u32 = 500;
-/// A server that is lost this often with the input has failed, and is not sent it again.
+/// After so many losses in a row, the input is sent only [seldom](RETRY_AFTER_LOSSES), as it may be
+/// their cause. So may the network, and only a wrong output is a verdict.
 const MOST_LOST: u32 = 3;
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 /// The wait after a vote with no majority doubles up to this.
 const VOTE_EVERY: Duration = Duration::from_secs(5);
-const VOTE_AFTER_LOSSES: Duration = Duration::from_secs(60);
+const RETRY_AFTER_LOSSES: Duration = Duration::from_secs(60);
 /// A reload may end the server, so the store gets this long to record the evidence first.
 const STORED_WITHIN: Duration = Duration::from_secs(2);
 
 /// One recheck under way.
 pub struct Pending<C: Code> {
     pub record: FailedRecheck,
+    /// The accused one, once it is known. Only its own outputs can clear it, whoever has its address.
+    pub machine: Option<MachineId>,
     pub input: C::Input,
     pub fingerprint: Fingerprint,
     /// The output that was disputed, if we saw it.
@@ -88,6 +93,7 @@ impl<C: Code> Pending<C> {
         Self {
             fingerprint: code.fingerprint(&input),
             record: FailedRecheck { id, server, bundle, verdict, witnesses: Vec::new() },
+            machine: None,
             input,
             stage: if own.is_some() { Stage::Wrong } else { Stage::Unproven { right: 0 } },
             own,
@@ -113,6 +119,11 @@ impl<C: Code> Pending<C> {
         self.record.culprit()
     }
 
+    /// Whether its address has passed to another machine.
+    pub fn has_moved(&self, machines: &Machines) -> bool {
+        self.machine.is_some_and(|it| machines.has_moved(self.culprit().server, it))
+    }
+
     /// Whether a sound server with these `numerics` could give this output, where most give the agreed one.
     pub fn allows(&self, code: &C, numerics: Numerics, output: &C::Output) -> bool {
         let slack = self.slack.max(numerics.slack(code, Role::Model));
@@ -121,11 +132,13 @@ impl<C: Code> Pending<C> {
         })
     }
 
+    pub fn concerns(&self, case: &Case<C>) -> bool {
+        self.record.bundle == case.code.digest() && self.input == case.input
+    }
+
     /// Whether this vote would show what its output should be.
     pub fn awaits(&self, case: &Case<C>) -> bool {
-        self.agreed.is_none()
-            && self.record.bundle == case.code.digest()
-            && self.input == case.input
+        self.agreed.is_none() && self.concerns(case)
     }
 
     /// `server` is at the culprit's address now. It may offer the bundle, or be rechecking it.
@@ -144,7 +157,6 @@ impl<C: Code> Pending<C> {
             self.has_reloaded();
         }
         match self.stage {
-            _ if self.lost >= MOST_LOST => Step::Failed,
             _ if self.agreed.is_none() && offers && !self.waits_to_retry(now) => Step::Vote,
             _ if self.agreed.is_none() => Step::Wait,
             Stage::Wrong
@@ -184,6 +196,7 @@ impl<C: Code> Pending<C> {
     }
 
     pub fn ran(&mut self, is_right: bool) {
+        self.lost = 0;
         let count = |right, wrong| Stage::Reloaded {
             right: right + u32::from(is_right),
             wrong: wrong + u32::from(!is_right),
@@ -203,12 +216,13 @@ impl<C: Code> Pending<C> {
 
     pub fn did_not_run(&mut self, is_lost: bool, now: Time) {
         self.lost += u32::from(is_lost);
-        self.retry_at = Some(now + RETRY_AFTER);
+        let may_be_harmful = is_lost && self.lost >= MOST_LOST;
+        self.retry_at = Some(now + if may_be_harmful { RETRY_AFTER_LOSSES } else { RETRY_AFTER });
     }
 
     pub fn vote_later(&mut self, may_be_harmful: bool, now: Time) {
         let wait = RETRY_AFTER.saturating_mul(2_u32.saturating_pow(self.ties)).min(VOTE_EVERY);
-        self.retry_at = Some(now + if may_be_harmful { VOTE_AFTER_LOSSES } else { wait });
+        self.retry_at = Some(now + if may_be_harmful { RETRY_AFTER_LOSSES } else { wait });
         (self.agreed, self.ties) = (None, self.ties + 1);
     }
 }

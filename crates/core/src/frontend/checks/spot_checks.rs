@@ -1,4 +1,4 @@
-//! Runs an input on a second server now and then.
+//! Runs an input on a second server now and then, which is on another machine if any is.
 //!
 //! Known answers cannot show that a server is wrong only on other inputs. If the two outputs differ,
 //! both servers are [rechecked](super::rechecks).
@@ -21,6 +21,8 @@ use crate::{Code, Digest, Role, Time};
 
 /// It is drawn, so that no pattern of inputs goes unchecked, and bounded, so that no run of luck does.
 const JOBS_PER_CHECK: RangeInclusive<u32> = 30..=70;
+/// One check in so many may go to any zone, since the machines of one may all be wrong alike.
+const CHECKS_PER_FAR_ONE: u32 = 4;
 /// A check that was dropped is sent again within so many jobs, and so many times.
 const JOBS_TO_REPEAT: u32 = 10;
 const MOST_REPEATS: usize = 200;
@@ -40,6 +42,8 @@ pub struct SpotChecks<C: Code> {
 /// When one version is next checked, counted in its jobs.
 struct Turn<C: Code> {
     due_in: u32,
+    /// Checks since the last that could go to any zone.
+    near_ones: u32,
     dropped: VecDeque<Case<C>>,
 }
 
@@ -79,6 +83,7 @@ impl<C: Code> SpotChecks<C> {
         let bundle = code.digest();
         let turn = self.turns.entry(bundle).or_insert_with(|| Turn {
             due_in: self.rng.random_range(JOBS_PER_CHECK),
+            near_ones: 0,
             dropped: VecDeque::new(),
         });
         turn.due_in -= 1;
@@ -93,8 +98,11 @@ impl<C: Code> SpotChecks<C> {
             return;
         };
         let first = if is_repeat { case.first() } else { first };
-        let (_, peer) = cx.servers.peers(bundle, &[first.server], &mut self.rng);
-        if let Some(link) = peer
+        turn.near_ones = (turn.near_ones + 1) % CHECKS_PER_FAR_ONE;
+        let stays_near = turn.near_ones > 0;
+        let is_neighbour = |it| cx.servers.are_on_one_machine([first.server, it].into_iter());
+        let turn = |it| (it != first.server).then(|| usize::from(is_neighbour(it)));
+        if let Some(link) = cx.servers.peer(bundle, turn, stays_near, &mut self.rng)
             && (!is_repeat || cx.servers.witness(first.link).is_some())
             && !code.is_random(case.role)
         {

@@ -5,7 +5,7 @@ use rustc_hash::FxHashSet;
 
 use super::fences::{Culprit, Fences};
 use super::link::{Link, State};
-use super::{ServerInfo, Servers};
+use super::{Machines, ServerInfo, Servers};
 use crate::numerics::Numerics;
 use crate::point::ServerId;
 use crate::protocol::{LinkId, RecheckId, ToServer};
@@ -22,6 +22,10 @@ pub struct Witness {
 impl Servers {
     pub fn fences(&self) -> &Fences {
         &self.ring.fences
+    }
+
+    pub fn machines(&self) -> &Machines {
+        &self.ring.machines
     }
 
     /// Replaces those that get no queries, besides the fenced and those that say so themselves.
@@ -138,7 +142,16 @@ impl Servers {
     }
 
     /// The servers that serve the bundle, or would if they were not disputed.
-    fn voters(&self, bundle: Digest) -> impl Iterator<Item = &Link> {
+    pub fn voters(&self, bundle: Digest) -> impl Iterator<Item = ServerId> {
+        self.voting_links(bundle).map(|it| it.server_id)
+    }
+
+    pub fn are_on_one_machine(&self, servers: impl Iterator<Item = ServerId>) -> bool {
+        let mut machines = servers.map(|it| self.machines().of(it));
+        machines.next().is_none_or(|first| machines.all(|it| it == first))
+    }
+
+    fn voting_links(&self, bundle: Digest) -> impl Iterator<Item = &Link> {
         let is_avoided = move |it: &Link| {
             it.notices.disputed.contains(&bundle)
                 && it.offered.contains(&bundle)
@@ -147,20 +160,22 @@ impl Servers {
         self.links.iter().filter(move |it| it.is_up() && (it.serves(bundle) || is_avoided(it)))
     }
 
-    /// How many more servers serve the bundle, and one of them that is not silent. It is
-    /// drawn from our zone if it can be, whatever its load. But it stops no job if another need not, and
-    /// otherwise the youngest, so that long background jobs can end.
-    pub fn peers(
+    /// Draws one of the [voters](Self::voters) that is not silent, among those whose `turn` is lowest,
+    /// and from our zone if it `stays_near`. Its load does not count. But it stops no job if another need
+    /// not, and otherwise the youngest, so that long background jobs can end.
+    pub fn peer(
         &self,
         bundle: Digest,
-        but: &[ServerId],
+        turn: impl Fn(ServerId) -> Option<usize>,
+        stays_near: bool,
         rng: &mut impl Rng,
-    ) -> (usize, Option<LinkId>) {
-        let peers = || self.voters(bundle).filter(|it| !but.contains(&it.server_id));
-        let healthy = || peers().filter(|it| !it.is_suspect());
-        let one = healthy()
-            .min_by_key(|it| (it.remote.is_some(), it.would_stop(), rng.random::<u32>()))
-            .or_else(|| peers().find(|it| it.state != State::Silent));
-        (peers().count(), one.map(|link| link.id))
+    ) -> Option<LinkId> {
+        let peers = self.voting_links(bundle).filter(|it| it.state != State::Silent);
+        let best =
+            peers.filter_map(|it| Some((it, turn(it.server_id)?))).min_by_key(|&(it, turn)| {
+                let is_far = stays_near && it.remote.is_some();
+                (it.is_suspect(), turn, is_far, it.would_stop(), rng.random::<u32>())
+            });
+        Some(best?.0.id)
     }
 }

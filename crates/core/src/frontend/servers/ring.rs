@@ -13,6 +13,7 @@ use rand::{RngCore, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 
 use super::fences::Fences;
+use super::machines::{MachineId, Machines};
 use crate::Digest;
 use crate::point::{ServerId, ServerInfo, stable_hash};
 
@@ -56,7 +57,7 @@ pub struct Ring {
     /// The bundles that are placed on some servers only, each with those servers' names.
     pub(super) homes: Vec<(Digest, BTreeSet<Arc<str>>)>,
     pub(super) fences: Fences,
-    machines: Vec<(ServerId, String)>,
+    pub(super) machines: Machines,
 }
 
 impl Ring {
@@ -104,13 +105,12 @@ impl Ring {
     }
 
     pub fn with_machines(self, machines: Vec<(ServerId, String)>) -> Self {
-        Self { machines, ..self }
+        Self { machines: Machines::new(machines), ..self }
     }
 
     /// Whether the address is listed for other machines only, so that the fences on it are not this one's.
     pub fn has_moved(&self, (server, machine): &(ServerId, String)) -> bool {
-        let mut listed = self.machines.iter().filter(|it| it.0 == *server).peekable();
-        listed.peek().is_some() && listed.all(|it| it.1 != *machine)
+        self.machines.has_moved(*server, MachineId::named(machine))
     }
 
     pub(crate) fn frontends(&self) -> usize {

@@ -8,6 +8,7 @@
 //! The store has each of these steps, so another frontend can [take over](orphans).
 
 mod orphans;
+mod panel;
 mod votes;
 
 use rustc_hash::FxHashMap;
@@ -17,7 +18,7 @@ use super::pending::{Pending, Step};
 use super::sides::Sides;
 use crate::frontend::api::{Action, Tenant};
 use crate::frontend::context::Context;
-use crate::frontend::servers::{Culprit, FailedRecheck, Fences, Verdict};
+use crate::frontend::servers::{Culprit, FailedRecheck, Fences, Servers, Verdict};
 use crate::protocol::{JobId, LinkId, Priority, Recheck, RecheckId, ToServer};
 use crate::{Code, Digest, Fingerprint, Role, Time};
 
@@ -133,14 +134,19 @@ impl<C: Code> Rechecks<C> {
     }
 
     /// What we know at first hand, for the other frontends.
-    pub fn to_share(&self, fences: &Fences) -> impl Iterator<Item = Culprit> {
+    pub fn to_share(&self, servers: &Servers) -> impl Iterator<Item = Culprit> {
+        let fences = servers.fences();
         // A failed server's address may have passed to one on another machine.
         let failed = self.failed.iter().filter(|it| {
             !fences.recorded.contains(&it.id) || fences.against(it.culprit()).is_some()
         });
-        let pending = self.pending.iter().map(|it| &it.record);
-        let outvoted = pending.filter(|it| it.verdict == Verdict::Outvoted);
+        let outvoted = self.in_place(servers).filter(|it| it.verdict == Verdict::Outvoted);
         outvoted.chain(failed).map(FailedRecheck::culprit)
+    }
+
+    /// The rechecks under way, but for those whose address has passed to another machine.
+    fn in_place(&self, servers: &Servers) -> impl Iterator<Item = &FailedRecheck> {
+        self.pending.iter().filter(|it| !it.has_moved(servers.machines())).map(|it| &it.record)
     }
 
     fn records(&self) -> impl Iterator<Item = &FailedRecheck> {
@@ -173,15 +179,21 @@ impl<C: Code> Rechecks<C> {
         let fences = cx.servers.fences();
         let stored =
             fences.accused.iter().filter(|it| self.cleared.iter().all(|own| own.id != it.id));
-        let own = self.pending.iter().map(|it| (it.culprit(), it.record.verdict));
+        let own = self.in_place(&cx.servers).map(|it| (it.culprit(), it.verdict));
         let (mut excluded, mut sides) = (self.heard.clone(), Sides::default());
         for (culprit, verdict) in stored.map(|it| (it.culprit, it.verdict)).chain(own) {
             match verdict {
-                Verdict::Disputed { side } => sides.0.push((culprit, side)),
+                Verdict::Disputed { side } => {
+                    sides.0.push((culprit, side));
+                    // A machine is a side of its own, wherever there is another to ask.
+                    if !cx.servers.are_on_one_machine(cx.servers.voters(culprit.bundle)) {
+                        sides.0.push((culprit, cx.servers.machines().of(culprit.server).0));
+                    }
+                }
                 _ => excluded.push(culprit),
             }
         }
-        let excluded = self.to_share(fences).chain(excluded).collect();
+        let excluded = self.to_share(&cx.servers).chain(excluded).collect();
         self.doubted.extend(cx.servers.exclude(excluded));
         if !(sides.0.is_empty() && self.sides.0.is_empty()) {
             let disputed = Vec::from_iter(sides.0.iter().map(|it| it.0));
@@ -206,8 +218,11 @@ impl<C: Code> Rechecks<C> {
             if let Some(server) = stored.and_then(|it| cx.servers.find(it.culprit.server)) {
                 pending.record.server.clone_from(server);
             }
+            let (machines, culprit) = (cx.servers.machines(), pending.culprit());
+            pending.machine = pending.machine.or(machines.listed(culprit.server));
+            let is_there = !pending.has_moved(machines) && !machines.is_contested(culprit.server);
             let is_stored = stored.is_some_and(|it| it.verdict == Verdict::Outvoted);
-            let Some(state) = cx.servers.state_of(pending.culprit()) else {
+            let Some(state) = cx.servers.state_of(culprit).filter(|_| is_there) else {
                 self.pending.push(pending);
                 continue;
             };

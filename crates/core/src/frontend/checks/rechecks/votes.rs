@@ -1,16 +1,18 @@
 //! Which of two servers that differ is right.
 //!
-//! More servers run the input, one at a time, until one output has a lead that the rest could not close.
-//! If none has, all that answered stay disputed, and the vote is taken again later.
+//! More servers run the input, one at a time, until one output has a lead that the rest of the
+//! [panel](super::panel) could not close. If none has, all that answered stay disputed, and the vote
+//! is taken again later.
 
 use rand::Rng;
 
+use super::panel::Panel;
 use super::{Rechecks, push_bounded};
 use crate::frontend::api::Finding;
 use crate::frontend::checks::case::Case;
 use crate::frontend::checks::pending::Pending;
 use crate::frontend::context::Context;
-use crate::frontend::servers::{Culprit, Verdict, Witness};
+use crate::frontend::servers::{Culprit, Servers, Verdict, Witness};
 use crate::point::ServerId;
 use crate::protocol::{Dispute, JobId, LinkId, Priority, RecheckId, ToServer};
 use crate::{Code, Time};
@@ -46,17 +48,12 @@ impl<C: Code> Rechecks<C> {
 
     /// Ends a vote, or else asks one more server.
     pub(super) fn pursue<T>(&mut self, cx: &mut Context<C, T>, mut case: Case<C>, now: Time) {
-        let bundle = case.code.digest();
-        let (unasked, next) = cx.servers.peers(bundle, &case.asked, &mut cx.rng);
-        // One that is left alone in a dispute is no majority.
-        let is_credible = |output: &&C::Output| {
-            let is_disputed = |server| self.sides.is_disputed(Culprit { server, bundle });
-            case.giving(output).count() > 1 || !case.giving(output).any(is_disputed)
-        };
-        if let Some(agreed) = case.agreed(unasked).filter(is_credible) {
+        let panel = Panel::new(&case, &cx.servers);
+        if let Some(agreed) = panel.agreed().filter(|it| self.is_credible(&cx.servers, &case, it)) {
             return self.settle(cx, &case, agreed, now);
         }
-        if let Some(next) = next.filter(|_| case.may_ask_another()) {
+        let next = cx.servers.peer(case.code.digest(), |it| panel.turn(it), false, &mut cx.rng);
+        if let Some(next) = next.filter(|_| !case.may_be_harmful()) {
             self.votes.insert(case.ask(cx, (next, Priority::LIVE), now), case);
             return;
         }
@@ -75,6 +72,17 @@ impl<C: Code> Rechecks<C> {
             let all = Vec::from_iter(case.answers.iter().map(|it| it.0.server));
             case.report(cx, Finding::NoMajority, &all);
         }
+    }
+
+    /// A server that is left alone in a dispute is no majority, and nor is a machine that is left alone
+    /// in a dispute with another.
+    fn is_credible(&self, servers: &Servers, case: &Case<C>, output: &C::Output) -> bool {
+        let (bundle, giving) = (case.code.digest(), || case.giving(output));
+        let mut machines = self.pending.iter().filter(|it| it.concerns(case)).map(|it| it.machine);
+        let is_within_one = machines.next().is_none_or(|first| machines.all(|it| it == first));
+        !giving().any(|server| self.sides.is_disputed(Culprit { server, bundle }))
+            || !servers.are_on_one_machine(giving())
+            || giving().count() > 1 && is_within_one
     }
 
     fn settle<T>(&mut self, cx: &mut Context<C, T>, case: &Case<C>, agreed: &C::Output, now: Time) {
@@ -98,6 +106,9 @@ impl<C: Code> Rechecks<C> {
                 None => {}
             }
             pending.record.witnesses = case.giving(agreed).collect();
+            // A neighbour that wavers as it does would excuse it, so other machines are tried first.
+            let machine = |&server: &ServerId| cx.servers.machines().listed(server);
+            pending.record.witnesses.sort_by_key(|it| machine(it) == pending.machine);
             self.pending.push(pending);
         }
     }
@@ -135,7 +146,8 @@ impl<C: Code> Rechecks<C> {
         drop(alike);
         cx.versions.get_or_add(code);
         let (input, own) = ((&**code, code.detach(input)), Some(own.clone()));
-        let pending = Pending::new((id, verdict), (info, *witness), input, own, now);
+        let mut pending = Pending::new((id, verdict), (info, *witness), input, own, now);
+        pending.machine = cx.servers.machines().listed(server);
         push_bounded(&mut self.pending, pending);
     }
 }
