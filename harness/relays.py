@@ -16,9 +16,9 @@ RUN, RECHECK, RECHECK_INPUT_AT, IMAGE_BYTES = 1, 51, 45, 28 * 28
 
 
 def from_its_tag(frame: bytes) -> bytes:
-    """A server's message without its load, which has three optional parts."""
-    has_opening_at = 6 + 8 * bool(frame[4] & 8) + 16 * bool(frame[4] & 64)
-    return frame[has_opening_at + (12 if frame[has_opening_at] else 1) :]
+    """A server's message without its load, which has optional parts and up to 3 openings."""
+    openings_at = 6 + 8 * bool(frame[4] & 8) + 16 * bool(frame[4] & 64)
+    return frame[openings_at + 1 + 11 * frame[openings_at] :]
 
 
 class Meddler(ThreadingTCPServer):
