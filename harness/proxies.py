@@ -68,7 +68,7 @@ def relay_frame(head: bytes, body=b"") -> bytes:
 
 
 class Relay:
-    """A proxy's connection to one frontend. See `crates/transport/src/relay.rs`."""
+    """A proxy's connection to one frontend. See `crates/transport/src/relay`."""
 
     def __init__(self, address: str):
         host, port = address.split(":")

@@ -46,6 +46,9 @@ pub async fn read(
     // already, and has reserved only what one turn brings. A relay hands over a few pieces at a time.
     let must_yield = !origin.is_reserved && origin.connection.is_some();
     let (mut trailers, came) = (None, AtomicUsize::new(0));
+    // A relayed body that others have interrupted has not stalled.
+    let relayed = origin.relayed_bytes.clone();
+    let progress = relayed.as_deref().unwrap_or(&came);
     let reading =
         collect(body, limits.max_body_bytes(), lease, must_yield, &mut trailers, |bytes| {
             came.fetch_add(bytes, Relaxed);
@@ -53,7 +56,7 @@ pub async fn read(
             longest_wait = longest_wait.max(now - origin.last_read());
             origin.uploaded = now - longest_wait;
         });
-    let body = while_it_comes(limits.read_timeout(), &came, pin!(reading)).await;
+    let body = while_it_comes(limits.read_timeout(), progress, pin!(reading)).await;
     let body = body.unwrap_or_else(|| {
         let advice = format!(
             "the body was not complete after {} ms; send as many bytes as you declared, \
@@ -86,8 +89,9 @@ async fn while_it_comes<F: Future>(
     mut reading: Pin<&mut F>,
 ) -> Option<F::Output> {
     for _ in 0..MAX_TIMEOUT.as_millis().div_ceil(patience.as_millis()) {
+        let before = came.load(Relaxed);
         let whole = within(patience, reading.as_mut()).await;
-        if whole.is_some() || came.swap(0, Relaxed) < SMALL_BYTES {
+        if whole.is_some() || came.load(Relaxed) - before < SMALL_BYTES {
             return whole;
         }
     }

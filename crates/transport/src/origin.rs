@@ -1,6 +1,7 @@
 //! What a request knows of how it came.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 use std::time::{Duration, Instant};
 
 use hyper::HeaderMap;
@@ -23,6 +24,8 @@ pub struct Origin {
     pub due: Due,
     /// `None` if it came by a relay.
     pub connection: Option<Arc<Connection>>,
+    /// A relay's count of the bytes of all its bodies, since those take turns.
+    pub(crate) relayed_bytes: Option<Arc<AtomicUsize>>,
     _busy: Option<Guard>,
     work: Option<Guard>,
     /// Its connection holds a reservation for it.
@@ -49,6 +52,7 @@ impl Origin {
             turn,
             due,
             connection,
+            relayed_bytes: None,
             _busy,
             work,
             is_reserved,
@@ -57,8 +61,8 @@ impl Origin {
         }
     }
 
-    pub fn relayed(arrived: Instant) -> Self {
-        Self::new(None, Arrival::at(arrived))
+    pub fn relayed(arrived: Instant, relayed_bytes: Arc<AtomicUsize>) -> Self {
+        Self { relayed_bytes: Some(relayed_bytes), ..Self::new(None, Arrival::at(arrived)) }
     }
 
     /// A client that hashes its body while it sends it puts `Content-Digest` after it. No other

@@ -26,9 +26,12 @@ const SERVERS_ASKED: usize = 3;
 /// Keeps a receipt within a frame's head.
 const MOST_JOBS: usize = 8192;
 
+/// A response that is no longer than this may be a refusal, which a proxy needs even when it is late.
+const REFUSAL_BYTES: usize = 1 << 10;
+
 /// What waits to be written to a proxy. A receipt is made only then, so that more jobs can join it.
 pub enum Outgoing {
-    /// A response has its request's deadline.
+    /// A query's response has its deadline.
     Frame(
         ToProxy,
         Bytes,
@@ -42,12 +45,18 @@ impl Message for Outgoing {
     type Head = ToProxy;
 
     fn due(&self) -> Option<(Instant, usize)> {
-        let Self::Frame(_, body, deadline, _) = self else { return None };
-        Some(((*deadline)?, body.len()))
+        let Self::Frame(ToProxy::Response { .. }, body, deadline, _) = self else { return None };
+        Some((deadline.unwrap_or_else(Instant::now), body.len()))
+    }
+
+    /// By its deadline the proxy has refused it, and its bytes would only hold up the others.
+    fn is_wanted(&self) -> bool {
+        !matches!(self, Self::Frame(_, body, Some(deadline), _)
+            if body.len() > REFUSAL_BYTES && *deadline < Instant::now())
     }
 
     fn frame(&self) -> Option<(ToProxy, Bytes)> {
-        Some(match self {
+        self.is_wanted().then(|| match self {
             Self::Frame(head, body, ..) => (head.clone(), body.clone()),
             Self::Receipt(proxy_call) => (proxy_call.frame(), Bytes::new()),
         })
@@ -126,8 +135,10 @@ impl ProxyCall {
         *timeout = (deadline - self.arrived).max(*timeout);
     }
 
-    pub fn deadline(&self) -> Instant {
-        self.arrived + self.state.lock().unwrap().timeout
+    /// `None` if it has asked no model.
+    pub fn deadline(&self) -> Option<Instant> {
+        let timeout = self.state.lock().unwrap().timeout;
+        (!timeout.is_zero()).then(|| self.arrived + timeout)
     }
 
     /// For one row.
@@ -188,6 +199,24 @@ mod tests {
     use std::task::{Context, Wake, Waker};
 
     use super::*;
+
+    #[test]
+    fn a_long_response_is_not_sent_after_its_deadline() {
+        let places = Arc::new(tokio::sync::Semaphore::new(1));
+        let is_sent = |bytes, deadline| {
+            let response =
+                (&tailcut_transport::http::Response::new(hyper::StatusCode::OK, "")).into();
+            let (head, place) =
+                (ToProxy::Response { id: 1, response }, places.clone().try_acquire_owned());
+            let frame = Outgoing::Frame(head, vec![0; bytes].into(), deadline, place.unwrap());
+            assert_eq!(frame.is_wanted(), frame.frame().is_some());
+            frame.is_wanted()
+        };
+        let (now, hour) = (Instant::now(), Duration::from_hours(1));
+        let past = Some(now - Duration::from_millis(1));
+        assert!(!is_sent(400_000, past));
+        assert!(is_sent(200, past) && is_sent(400_000, Some(now + hour)) && is_sent(400_000, None));
+    }
 
     #[test]
     fn a_receipt_is_unlocked_before_its_writer_is_woken() {

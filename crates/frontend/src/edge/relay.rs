@@ -7,6 +7,7 @@ use std::collections::HashMap;
 use std::convert::Infallible;
 use std::io;
 use std::pin::{Pin, pin};
+use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, OnceLock};
 use std::task::{Context, Poll};
@@ -29,15 +30,16 @@ use tailcut_transport::{
     ANONYMOUS_CALLS, Connection, Guard, Io, MAX_TIMEOUT, Origin, Protocol, Service, charged,
 };
 use tokio::io::AsyncRead;
-use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc, watch};
 use tokio::task::AbortHandle;
 use tokio::time::timeout;
 
 use super::receipt::{Outgoing, ProxyCall};
 use super::{Edge, grpc, http};
 
-/// Requests whose responses have not been written. Beyond this we stop reading.
-const MOST_CALLS: u32 = 4096;
+/// Frames that wait to be written. Beyond this we stop reading. Nothing else may stop that, since the
+/// link's urgent calls, its pings and the rest of its bodies would wait too.
+const MOST_UNWRITTEN: u32 = 4096;
 /// While a long body on the way keeps a ping from us, we say this often that we are reading.
 const PROGRESS_EVERY: Duration = Duration::from_millis(2);
 /// So many pieces of a body may wait for its request to read them.
@@ -66,15 +68,16 @@ pub(super) async fn serve(
 ) {
     let ((reader, writer), has_markers) = (tokio::io::split(socket), asked.contains_key(PIECES));
     let (outbox, outgoing) = mpsc::unbounded_channel();
-    let places = Arc::new(Semaphore::new(MOST_CALLS as usize));
-    let session =
-        Session { edge, connection, outbox, places, calls: Arc::default(), pinged: Notify::new() };
+    let places = Arc::new(Semaphore::new(MOST_UNWRITTEN as usize));
+    let (calls, pinged, is_closing) = Default::default();
+    let session = Session { edge, connection, outbox, places, calls, pinged, is_closing };
     let drained = async {
         stop.await;
         let all_ended = async {
-            // First, since it needs a place, and none is given while we wait for them all.
+            session.is_closing.send_replace(true);
             session.say_alive().await;
-            session.places.acquire_many(MOST_CALLS).await
+            session.is_closing.closed().await;
+            session.places.acquire_many(MOST_UNWRITTEN).await
         };
         // Requests end by their deadlines, but a proxy that does not read could keep us for ever.
         _ = timeout(MAX_TIMEOUT, all_ended).await;
@@ -102,6 +105,8 @@ struct Session<'a> {
     places: Arc<Semaphore>,
     calls: Arc<Mutex<HashMap<u64, AbortHandle>>>,
     pinged: Notify,
+    /// Each call that was accepted holds a receiver, until its response has a place.
+    is_closing: watch::Sender<bool>,
 }
 
 /// A call whose body is on its way.
@@ -115,6 +120,7 @@ struct Incoming {
 impl Session<'_> {
     async fn read(&self, mut reader: Reader<impl AsyncRead + Unpin>) -> io::Result<()> {
         let (mut clock, mut said_at) = (PeerClock::default(), Instant::now());
+        let body_bytes = Arc::<AtomicUsize>::default();
         // `None` stands for a frame that should have had no body.
         let mut unfinished = Vec::<Option<Incoming>>::new();
         loop {
@@ -127,23 +133,25 @@ impl Session<'_> {
                 said_at = Instant::now();
                 self.pinged.notify_one();
             }
-            let left =
-                match timeout(self.edge.settings.limits.read_timeout(), reader.next()).await?? {
-                    Part::Head(head, length) => {
-                        unfinished.push(self.take_frame(head, length, &mut clock).await?);
-                        length
+            let left = match timeout(self.edge.settings.limits.read_timeout(), reader.next())
+                .await??
+            {
+                Part::Head(head, length) => {
+                    unfinished.push(self.take_frame(head, length, &mut clock, &body_bytes).await?);
+                    length
+                }
+                Part::Piece(piece, left) => {
+                    body_bytes.fetch_add(piece.len(), Relaxed);
+                    if let Some(Some(call)) = unfinished.last() {
+                        _ = call.pieces.send(piece).await;
                     }
-                    Part::Piece(piece, left) => {
-                        if let Some(Some(call)) = unfinished.last() {
-                            _ = call.pieces.send(piece).await;
-                        }
-                        left
-                    }
-                    Part::Abandoned => {
-                        unfinished.pop().flatten().inspect(|call| self.cancel(call.id));
-                        continue;
-                    }
-                };
+                    left
+                }
+                Part::Abandoned => {
+                    unfinished.pop().flatten().inspect(|call| self.cancel(call.id));
+                    continue;
+                }
+            };
             if let Some(Some(call)) = unfinished.pop_if(|_| left == 0) {
                 _ = call.work.set(self.connection.owe_response());
                 if self.edge.draining.load(Relaxed) {
@@ -158,6 +166,7 @@ impl Session<'_> {
         head: FromProxy,
         length: usize,
         clock: &mut PeerClock,
+        body_bytes: &Arc<AtomicUsize>,
     ) -> io::Result<Option<Incoming>> {
         match head {
             FromProxy::Ping { sent_at } => {
@@ -175,7 +184,7 @@ impl Session<'_> {
                 let proxy_call =
                     ProxyCall::new(id, arrived, receipt.as_deref(), self.outbox.clone());
                 // It takes no turn. A steady wait in the socket would pass for a change of clocks.
-                let origin = Origin::relayed(arrived);
+                let origin = Origin::relayed(arrived, body_bytes.clone());
                 return self
                     .take_call(id, request, origin, proxy_call.into(), length)
                     .await
@@ -205,8 +214,9 @@ impl Session<'_> {
         if was_a_stranger && self.connection.is_authorized() {
             self.say_alive().await;
         }
-        let place = self.take_place().await;
-        let open = self.connection.open_call().inspect_err(|error| self.edge.turned_away(error));
+        drop(take_place(&self.places, self.connection).await);
+        let open = self.accept().inspect_err(|error| self.edge.turned_away(error));
+        let (places, connection) = (self.places.clone(), self.connection.clone());
 
         let (edge, outbox, calls) = (self.edge.clone(), self.outbox.clone(), self.calls.clone());
         let work = Arc::new(OnceLock::new());
@@ -223,11 +233,12 @@ impl Session<'_> {
             {
                 response.headers.add(DECODING, waiting);
             }
+            let place = take_place(&places, &connection).await;
             calls.lock().unwrap().remove(&id);
             _ = outbox.send(Outgoing::Frame(
                 ToProxy::Response { id, response },
                 body,
-                Some(proxy_call.deadline()),
+                proxy_call.deadline(),
                 place,
             ));
         }));
@@ -235,6 +246,13 @@ impl Session<'_> {
             twin.abort();
         }
         Ok(Incoming { id, pieces, work })
+    }
+
+    fn accept(&self) -> Result<impl Send + Sync + use<>, Error> {
+        if *self.is_closing.borrow() {
+            return Err(Error::unavailable("this frontend is stopping; retry"));
+        }
+        Ok((self.connection.open_call()?, self.is_closing.subscribe()))
     }
 
     async fn answer_pings(&self) -> Infallible {
@@ -254,7 +272,7 @@ impl Session<'_> {
     async fn say_alive(&self) {
         let Edge { catalog, settings, dispatcher, .. } = &**self.edge;
         let (ready, usual_timeout) = (self.edge.is_ready().await, settings.deadline());
-        let place = self.take_place().await;
+        let place = take_place(&self.places, self.connection).await;
         let body = if self.connection.is_authorized() {
             let deadlines: Deadlines = (catalog.deadlines.borrow().iter())
                 .map(|(model, deadline)| (model.clone(), deadline.unwrap_or(usual_timeout)))
@@ -271,13 +289,13 @@ impl Session<'_> {
             place,
         ));
     }
+}
 
-    /// Until a call has shown a token, each takes so many places that only a few fit.
-    async fn take_place(&self) -> OwnedSemaphorePermit {
-        let count =
-            if self.connection.is_authorized() { 1 } else { MOST_CALLS / ANONYMOUS_CALLS as u32 };
-        self.places.clone().acquire_many_owned(count).await.expect("it is never closed")
-    }
+/// Until a call has shown a token, each frame takes so many places that only a few fit.
+async fn take_place(places: &Arc<Semaphore>, connection: &Connection) -> OwnedSemaphorePermit {
+    let count =
+        if connection.is_authorized() { 1 } else { MOST_UNWRITTEN / ANONYMOUS_CALLS as u32 };
+    places.clone().acquire_many_owned(count).await.expect("it is never closed")
 }
 
 async fn by_http(

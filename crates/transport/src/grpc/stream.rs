@@ -215,7 +215,13 @@ mod tests {
         let flags = Limits::augment_args(Command::new("test")).get_matches_from(["test"]);
         let (limits, memory) = (Limits::from_arg_matches(&flags).unwrap(), Memory::new(1 << 20));
         let body = Full::new(Bytes::from(vec![0; messages * PREFIX_BYTES]));
-        Reader::new(&HeaderMap::new(), body, Origin::relayed(Instant::now()), limits, memory)
+        Reader::new(
+            &HeaderMap::new(),
+            body,
+            Origin::relayed(Instant::now(), Default::default()),
+            limits,
+            memory,
+        )
     }
 
     #[tokio::test]
