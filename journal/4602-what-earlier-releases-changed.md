@@ -1,6 +1,72 @@
-# 4602. What releases 0.2 to 0.5 changed
+# 4602. What releases 0.2 to 0.6 changed
 
 The changelog keeps each earlier release's upgrade steps and main changes. These are their full lists, as they stood in it. Each line describes its own release.
+
+## 0.6.0
+
+### Orders and rollouts
+
+- **A confirmed order survives the loss of etcd's data.** Each is also written, signed, to the bundle store. After a wipe or an old disk, nodes go by that copy and put it back. In a secured fleet the next order or the new `tailcut sync` does.
+- **A canary is judged by pausing it.** When misses rise or a backend is lost, the old version takes its traffic for some seconds, and it is rolled back if the trouble stops each time. This catches one that starves the old version or crashes backends, and spares a good one in an overload. A rollout on a troubled fleet takes 10 to 30 s longer, and at times over a minute. The metrics `tailcut_canary_paused` and `tailcut_rolled_back` are new.
+- `deploy` mends a lost bundle on S3 without `s3:ListBucket`, and says to undeploy old versions when a model's record is too large for etcd.
+
+### Exact answers
+
+- **Each version has one arithmetic.** All of its servers compute it as one processor, the oldest kind among them. An older server that joins later stays out unless the model's sums are the same on it, and `deploy --compute-as avx2` keeps a version open to such servers. A model with a step is offered only by servers that give its known answers bit for bit. A mixed fleet serves an int8 model on all of its machines, and no longer on the commonest kind alone.
+- No int8 sum saturates on AVX2, however the file spells its weights. Weights of a full 8 bits take up to 1.8 times as long there. A backend that saturates is refused.
+- A version with no known answers is offered once two machines agree on its probes, or by a fleet's only machine.
+- A worker takes a query only if it has passed a probe in the last 4 s, unless its version has had no query in that time. One that went wrong while it waited for work could give wrong answers at any later time.
+- `tailcut record-answers` records a stored version's known answers. `deploy` keeps those of a version that some server has loaded.
+- Spot checks compare any two servers, hold int8 models to 1e-4, and keep their rate beside background jobs. Background work that fills a small fleet has more of its jobs stopped.
+- Frontends tell each other of inputs on which the model fails, so that none rebuilds them. A query whose own job crashed or hung a worker is not rebuilt.
+- A frontend uses no server of another fleet that has taken a dead server's address.
+
+### Models and photos
+
+- `deploy`, `up` and `train` print the commit that an `hf://` name means, and stop if the hub fails. They used to take cached weights without a word.
+- Labels keep their order and spelling in every format. A CSV or TSV table is read by its columns, and other tables are refused. Names in an ONNX file's metadata, as Ultralytics writes them, are the default labels.
+- No recipe is taken from a configuration that the ONNX file contradicts in its layout, channels, element type, own preprocessing or number of classes.
+- Scores in uint8 or int8 give labels under `--form` or `--output`.
+- `--interpolation` takes `bilinear-opencv`, `nearest` (Pillow's) and `nearest-opencv`, which give those libraries' very pixels.
+- In a new version, an AVIF's pixels are within two grey levels of Pillow's, and neither they nor a HEIC's depend on the release of libheif. Stored versions keep their pixels.
+- In a new version, a HEIC in 4:4:4 that uses the default scaling lists has its right colours. A damaged WebP that can still be read has Pillow's pixels, which may differ from 0.5's.
+- A PNG is refused if any chunk is damaged, and a JPEG if damage hides its EXIF. Both could be answered on their side. A lossless WebP that decoders read differently is refused too.
+- **An album is one request.** A form with several files gets `{"photos": [...]}`, each an answer or a refusal of its own. The Python client takes a list.
+- A model's metadata over HTTP says how far an app may shrink its photos, and `classify(photo, shrink=True)` does so.
+- A large `ulimit -s` no longer breaks the decoding of HEICs, and a decoder that hangs is killed. Decoding HEICs and AVIFs counts as a frontend's demand.
+
+### Servers and frontends
+
+- **An input that crashes, hangs or fails in an outside backend is answered by the server's CPU,** and stays off all backends for five minutes. It is `quarantined` only if it crashes the CPU's workers too. With `--backend-sampling` such a job goes to another backend, and three in a row move its input to the CPU. The metrics `tailcut_flagged_inputs` and `tailcut_server_cpu_jobs_total` are new.
+- One backend is kept from each request, in place of one in eight, and none from a tenant. With `--backend-sampling`, a tenant that crashes backends can now slow the others.
+- A server that cannot reload a model says why, and fetches it again if its cache is damaged.
+- A frontend that wakes from a freeze refuses a photo whose packets TCP held back meanwhile. It answered them late.
+- `/infer` takes Triton's raw binary request. An idle connection is kept for 620 s, longer than Google's load balancers keep theirs.
+
+### The network
+
+- **A lane no longer waits for the network.** Jobs are sent ahead to short queues, and no lane is reserved. One scheduler serves CPUs, accelerators and injected delays.
+- A small JPEG travels to its server as a file, and is decoded in the lane, with the same bits. That about halves the bytes between nodes, and takes most of a frontend's work away.
+- A frontend learns the rate of a full network, holds queries for it, and refuses the rest with the new cause `network`. `status` names it, and no longer asks for servers while they are under half busy.
+- Once 5% of a tenant's answers in half a minute have been rebuilt, for any reason, a frontend sends no smaller job. Servers that keep stalling then cost misses and not accuracy. `--most-rebuilt` raises that.
+- Under overload, a frontend refuses the tenant that has lately taken most of the servers' time, with no setting. A request for several models counts as one against `--tenant-share`.
+
+### Speed
+
+- **Convolutional networks in int8 run on tailcut's kernels, with ONNX Runtime's bits,** and so do their parity models. That includes graphs from PyTorch's quantiser, and from ONNX Runtime's with unsigned activations. The kernels share an inference among `--inference-threads`.
+- **`train --serve int8` gives a vision transformer a form of its own,** which is quicker on the kernels and keeps more labels. It is slow without them, so use `--serve static-int8` for Arm or for servers of 0.5. Its parity model merges tokens.
+- As it loads a version, a server times its kernels against the runtime, and uses the quicker. `TAILCUT_KERNELS=always` or `never` decides for it. `train` and `deploy` time a model as a server runs it.
+- The checksum of code after each job reads a quarter as many pages, and covers tailcut's own program for every model.
+- With `--inference-threads`, ONNX Runtime's threads spin briefly between operators. That is quicker on free cores, and can be slower on shared ones.
+- A mix of phones' uploads takes a third of 0.5's CPU to decode, and sound files keep their pixels. HEICs and AVIFs gain most in new versions, and AVIFs with dav1d 1.5 or later. Only the tiles that the crop needs are decoded, so damage in the others is no longer refused.
+- Photos of any size may use all cores but one, originals give way to smaller photos, and proxies avoid a frontend whose photos wait.
+
+### Measuring
+
+- `tailcut bench` plays a real network: a round trip, loss, capped links and black holes. Servers can `vanish` and be replaced, and `slow` slows a real model.
+- Workloads can pin nodes to their own cores, use TLS, retry, and have streams with their own files, deadline, tenant and results. `bench --nodes` runs another build as the fleet.
+- `sim` and `plan` play capped links, stolen CPU (`--stolen`) and streams. They refuse a fault that they cannot play, and take a real model's time on a busy core as `--model-ms`.
+- `benchmarks/capacity.py` runs against a tuned peer, which has the quicker of OpenVINO and ONNX Runtime, and settles each rate with a confidence bound. Its `--turns` is now `--minutes`. `benchmarks/model_cost.py` times a server beside the bare libraries.
 
 ## 0.5.0
 

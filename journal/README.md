@@ -58,7 +58,7 @@ New entries go here, in order.
 - [4580](4580-the-benchmark-pages-before-release-0.6.md) The benchmark pages before release 0.6
 - [4581](4581-the-figures-of-release-0.6.md) The figures of release 0.6
 - [4601](4601-figures-that-left-the-manual.md) Figures that left the manual
-- [4602](4602-what-earlier-releases-changed.md) What releases 0.2 to 0.5 changed
+- [4602](4602-what-earlier-releases-changed.md) What releases 0.2 to 0.6 changed
 - [4620](4620-tasks-cycles-and-names.md) Tasks, cycles and names
 - [4621](4621-where-the-lines-went.md) Where 12,000 lines went
 - [4660](4660-the-promises-checked-before-0.6.md) The promises, checked before release 0.6
