@@ -127,7 +127,13 @@ impl<'a> Photo<'a> {
 
     /// Whether its decoder is a process of its own, whose memory is not ours.
     pub fn is_decoded_apart(&self) -> bool {
-        self.is_heif() || self.suits_libwebp() || self.pixels_memory() > MOST_BYTES_HERE
+        self.is_heif() || self.needs_libwebp() || self.pixels_memory() > MOST_BYTES_HERE
+    }
+
+    fn needs_libwebp(&self) -> bool {
+        let still = || Frame::first(self.file).map_or(self.file, |it| it.as_file);
+        self.suits_libwebp()
+            || self.header.encoding == Encoding::WebP && partitions::lack_last_zeros(still())
     }
 
     fn suits_libwebp(&self) -> bool {
@@ -231,7 +237,7 @@ impl<'a> Photo<'a> {
                     let planes = self.decode_webp(|file| libwebp::decode(file, self.header));
                     return planes.map(|it| it.give_to(fits));
                 }
-                None => self.decode_webp(|file| self.decode_as(ImageFormat::WebP, file, allowance)),
+                None => self.decode_webp_here(allowance),
             },
         };
         Fit::take_image(fits, 0, image?);
@@ -270,11 +276,21 @@ impl<'a> Photo<'a> {
     fn decode_frame(&self, frame: Frame, allowance: Allowance) -> Result<DynamicImage, PhotoError> {
         let file = file::plain_webp(frame.as_file).ok_or_else(|| damaged(CUT_OFF))?;
         let photo = Photo::open(&file, self.spec)?;
-        let still =
-            photo.decode_webp(|it| photo.decode_as(ImageFormat::WebP, it, allowance))?.into_rgb8();
+        let still = photo.decode_webp_here(allowance)?.into_rgb8();
         let mut canvas = RgbImage::new(self.header.width, self.header.height);
         imageops::replace(&mut canvas, &still, frame.corner[0].into(), frame.corner[1].into());
         Ok(canvas.into())
+    }
+
+    /// With the decoder that is safe in any process.
+    fn decode_webp_here(&self, allowance: Allowance) -> Result<DynamicImage, PhotoError> {
+        if partitions::lack_last_zeros(self.file) {
+            libwebp::decode(self.file, self.header)?;
+        }
+        self.decode_webp(|file| {
+            let exact = partitions::without_last_zeros(file);
+            self.decode_as(ImageFormat::WebP, exact.as_deref().unwrap_or(file), allowance)
+        })
     }
 
     fn decode_webp<T>(
@@ -287,8 +303,7 @@ impl<'a> Photo<'a> {
         {
             return Err(damaged(CUT_OFF));
         }
-        let image =
-            decode(partitions::with_zero_as_padding(self.file).as_deref().unwrap_or(self.file))?;
+        let image = decode(self.file)?;
         prefix_codes::are_plain(self.file).then_some(image).ok_or(PhotoError::Unsupported(
             "this lossless WebP has a code that programs read differently, so it may be damaged; \
              save it again",

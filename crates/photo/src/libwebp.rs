@@ -24,8 +24,9 @@ pub fn decode(file: &[u8], Header { width, height, .. }: Header) -> Result<Plane
     if outside.into_decoder().map_err(damaged)?.dimensions() != (width, height) {
         return Err(damaged("its headers disagree about its size"));
     }
-    // The other decoder makes up one byte at the end, and encoders count on that.
-    let frame = [frame_of(file).ok_or_else(|| damaged(CUT_OFF))?, &[0]].concat();
+    // Encoders count on the byte that pads a chunk.
+    let frame = frame_of(file).ok_or_else(|| damaged(CUT_OFF))?;
+    let frame = [frame, &[0][..frame.len() % 2]].concat();
     let size = [width, height].map(|side| side as usize);
     let sizes = [1, 2, 2].map(|times| size.map(|side| side.div_ceil(times)));
     let mut planes = sizes.map(|[width, height]| vec![0; width * height]);

@@ -1,37 +1,71 @@
 //! Whether a lossy WebP holds the partitions that it says it has. Its decoder makes room for each,
 //! up to 16 MiB, before it reads any of it. The layout is that of RFC 6386, sections 9 and 19.
 
-use super::file::{bytes_at, webp_chunks};
+use super::file::{MOST_PARTS, bytes_at, webp_chunks};
 
 /// The frame's tag, start code and size.
 const PLAIN_BYTES: usize = 10;
 
 pub fn are_there(file: &[u8]) -> bool {
-    webp_chunks(file).filter(|(name, _)| name == b"VP8 ").all(|(_, frame)| rest_of(frame).is_some())
+    frames(file).all(|frame| Partitions::of(frame).is_some())
 }
 
-/// The file with a last byte of zero counted as padding, if it has no other. Our decoder makes up one
-/// such byte at the end. So it reads the same picture, but refuses data that runs on past its end.
-pub fn with_zero_as_padding(file: &[u8]) -> Option<Vec<u8>> {
-    let (_, frame) = webp_chunks(file).find(|(name, _)| name == b"VP8 ")?;
-    (frame.len() % 2 == 0 && rest_of(frame)?.ends_with(&[0])).then(|| {
-        let (mut copy, start) = (file.to_vec(), frame.as_ptr().addr() - file.as_ptr().addr());
-        copy[start - 4..start].copy_from_slice(&(frame.len() as u32 - 1).to_le_bytes());
-        copy
-    })
+/// Our decoder makes up a zero at the end of each partition, so damaged data may run on into that.
+/// libwebp's encoder ends each with a zero of its own. Without those, our decoder reads the same
+/// picture and refuses such data.
+pub fn without_last_zeros(file: &[u8]) -> Option<Vec<u8>> {
+    let frame = frames(file).next()?;
+    let [first, last] = Partitions::of(frame)?.without_zeros()?;
+    // The tag has the first partition's length above its five lowest bits.
+    let tag = (first.len() as u32) << 5 | u32::from(frame[0] & 31);
+    let new = [&tag.to_le_bytes()[..3], &frame[3..PLAIN_BYTES], first, last].concat();
+    let start = frame.as_ptr().addr() - file.as_ptr().addr();
+    let after = file.get(start + frame.len().next_multiple_of(2)..).unwrap_or_default();
+    let length = (new.len() as u32).to_le_bytes();
+    let mut copy = [&file[..start - 4], &length, &new, &[0][..new.len() % 2], after].concat();
+    let saved = (frame.len().next_multiple_of(2) - new.len().next_multiple_of(2)) as u32;
+    let whole = u32::from_le_bytes(bytes_at(file, 4)?).saturating_sub(saved);
+    copy[4..8].copy_from_slice(&whole.to_le_bytes());
+    Some(copy)
 }
 
-/// The last partition, which has whatever the others leave.
-fn rest_of(frame: &[u8]) -> Option<&[u8]> {
-    let number = |[low, middle, high]: [u8; 3]| u32::from_le_bytes([low, middle, high, 0]) as usize;
-    let first_length = number(bytes_at(frame, 0)?) >> 5;
-    let (first, rest) = frame.get(PLAIN_BYTES..)?.split_at_checked(first_length)?;
-    // No encoder begins so, and decoders differ on what follows.
-    if first.starts_with(&[0xFF]) {
-        return None;
+/// Whether it is lossy, and only libwebp can tell if its data runs on past an end.
+pub fn lack_last_zeros(file: &[u8]) -> bool {
+    frames(file).next().and_then(Partitions::of).is_some_and(|it| it.without_zeros().is_none())
+}
+
+fn frames(file: &[u8]) -> impl Iterator<Item = &[u8]> {
+    webp_chunks(file).take(MOST_PARTS).filter(|(name, _)| name == b"VP8 ").map(|it| it.1)
+}
+
+struct Partitions<'a> {
+    first: &'a [u8],
+    has_others: bool,
+    /// It has whatever the others leave.
+    last: &'a [u8],
+    /// Whether a byte of padding follows, which libwebp reads too.
+    is_padded: bool,
+}
+
+impl<'a> Partitions<'a> {
+    fn of(frame: &'a [u8]) -> Option<Self> {
+        let number =
+            |[low, middle, high]: [u8; 3]| u32::from_le_bytes([low, middle, high, 0]) as usize;
+        let first_length = number(bytes_at(frame, 0)?) >> 5;
+        let (first, rest) = frame.get(PLAIN_BYTES..)?.split_at_checked(first_length)?;
+        // No encoder begins so, and decoders differ on what follows.
+        if first.starts_with(&[0xFF]) {
+            return None;
+        }
+        let (lengths, rest) = rest.split_at_checked(3 * (count(Bits::new(first)) - 1))?;
+        let last = rest.get(lengths.as_chunks().0.iter().copied().map(number).sum()..)?;
+        Some(Self { first, has_others: !lengths.is_empty(), last, is_padded: frame.len() % 2 == 1 })
     }
-    let (lengths, rest) = rest.split_at_checked(3 * (count(Bits::new(first)) - 1))?;
-    rest.get(lengths.as_chunks().0.iter().copied().map(number).sum()..)
+
+    fn without_zeros(&self) -> Option<[&'a [u8]; 2]> {
+        let last = if self.is_padded { self.last } else { self.last.strip_suffix(&[0])? };
+        (!self.has_others).then_some([self.first.strip_suffix(&[0])?, last])
+    }
 }
 
 fn count(mut header: Bits) -> usize {

@@ -171,6 +171,11 @@ pub fn tiles_of(file: &[u8], grid: u64) -> Vec<u64> {
     tiles.into_iter().flat_map(Reference::targets).collect()
 }
 
+/// Whether another image is made of it, as a grid is of its tiles.
+pub fn is_a_part(file: &[u8], id: u64) -> bool {
+    references(file).filter(|it| it.name == b"dimg").flat_map(Reference::targets).any(|it| it == id)
+}
+
 fn is_alpha(kind: &[u8]) -> bool {
     kind.ends_with(b":alpha\0") || kind.ends_with(b"auxid:1\0")
 }
@@ -264,18 +269,6 @@ pub fn is_cut_off(file: &[u8]) -> bool {
 pub fn has_hole(file: &[u8]) -> bool {
     let mut streams = streams(file).unwrap_or_default().into_iter();
     streams.any(|(_, stream)| memchr::memmem::find(stream, &[0; 128]).is_some())
-}
-
-/// Each image that is coded in HEVC: its id, and its parameter sets and then its own units.
-pub fn hevc_images(file: &[u8]) -> Vec<(u64, Vec<&[u8]>)> {
-    let streams = streams(file).unwrap_or_default();
-    let image = |&(id, stream)| {
-        let (_, configuration) = properties_of(file, id)?.into_iter().find(|it| it.0 == b"hvcC")?;
-        Some((id, units(configuration, stream)?))
-    };
-    // An image in several pieces may have a unit across two of them.
-    let whole = streams.chunk_by(|a, b| a.0 == b.0).filter(|pieces| pieces.len() == 1).flatten();
-    whole.filter_map(image).collect()
 }
 
 /// Whether a grey AV1 image uses the full range of values. Its sequence header ends with that

@@ -2,7 +2,7 @@
 //!
 //! libde265 paints over a stream that does not, with a warning if the picture is too short for it. It
 //! does not say how much it has read. A [lengthened] stream shows that in one reading. Any that does not
-//! is read again with another end, which must show (journal 3540).
+//! is read again with another end, which must show, and with more bytes, which must not (journal 3540).
 #![expect(unsafe_code, reason = "it calls a C library")]
 
 use std::ffi::{c_int, c_void};
@@ -11,6 +11,7 @@ use std::ptr::null_mut;
 
 use super::full_colour::{is_misread, with_named_lists};
 use super::lengthening::lengthened;
+use super::memory;
 use super::planes::{Colours, Plane, Planes, Sampling};
 use crate::{PhotoError, damaged};
 
@@ -79,7 +80,7 @@ impl Decoder {
         }
     }
 
-    /// Its picture, unless it is damaged. Call this only within [`with_filled_memory`].
+    /// Its picture, unless it is damaged. Call this only within [`memory::filled`].
     pub fn planes(&self, units: &[&[u8]]) -> Result<Planes, PhotoError> {
         let named = named(units);
         let units = named.as_ref().map_or_else(|| units.to_vec(), |it| slices(it));
@@ -87,15 +88,17 @@ impl Decoder {
     }
 
     /// Whether the stream as it stands, which is how libheif passes it on, gets wrong colours. Call this
-    /// only within [`with_filled_memory`].
+    /// only within [`memory::filled`].
     pub fn needs_named_lists(&self, units: &[&[u8]]) -> bool {
-        named(units)
-            .is_some_and(|it| self.run(&slices(&it), UNFILTERED) != self.run(units, UNFILTERED))
+        named(units).is_some_and(|it| {
+            !memory::CAN_BE_FILLED
+                || self.run(&slices(&it), UNFILTERED) != self.run(units, UNFILTERED)
+        })
     }
 
-    /// Fails as [`Self::planes`] does for damage, with less work. It gives the colours that it describes.
-    pub fn check(&self, units: &[&[u8]]) -> Result<Option<Colours>, PhotoError> {
-        Ok(self.checked(units, UNFILTERED)?.map(|it| it.colours))
+    /// Fails as [`Self::planes`] does for damage, with less work. Its samples are not filtered.
+    pub fn check(&self, units: &[&[u8]]) -> Result<Option<Planes>, PhotoError> {
+        self.checked(units, UNFILTERED)
     }
 
     fn checked(&self, units: &[&[u8]], switches: &[c_int]) -> Result<Option<Planes>, PhotoError> {
@@ -110,17 +113,28 @@ impl Decoder {
             return Ok(planes);
         }
         match self.run(units, switches) {
-            (warnings, planes) if !is_damage(&warnings) && !self.leaves_end_unread(units) => {
-                Ok(planes)
+            (warnings, planes)
+                if is_damage(&warnings)
+                    || self.leaves_end_unread(units)
+                    || self.reads_past_end(units, switches, &planes) =>
+            {
+                Err(damaged("its data does not end where its picture does"))
             }
-            _ => Err(damaged("its data does not end where its picture does")),
+            // No warning tells of blocks that no slice had.
+            (_, Some(planes))
+                if planes.may_have_block_of(memory::FILLING)
+                    && memory::filled_otherwise(|| self.decode(units, switches)).1.as_ref()
+                        != Some(&planes) =>
+            {
+                Err(damaged("a part of its picture is missing"))
+            }
+            (_, planes) => Ok(planes),
         }
     }
 
     fn leaves_end_unread(&self, units: &[&[u8]]) -> bool {
-        // The units of the first 32 types are slices, and one may be padded with zeros and threes.
-        let last = units.iter().rposition(|unit| unit.first().is_some_and(|it| it >> 1 < 32));
-        let Some(last) = last else { return false };
+        let Some(last) = last_slice(units) else { return false };
+        // A slice may be padded with zeros and threes.
         let end = units[last].iter().rposition(|byte| ![0, 3].contains(byte));
         let Some(end) = end.filter(|&it| it > 4 * END_BYTES) else { return false };
         let (mut slice, mut altered) = (units[last].to_vec(), units.to_vec());
@@ -131,8 +145,21 @@ impl Decoder {
         !is_damage(&warnings) && picture == self.run(units, UNFILTERED).1
     }
 
-    /// Its warnings, and its last picture before any error.
+    /// libde265 makes up zeros after a slice's end, so other bytes there must change nothing.
+    fn reads_past_end(&self, units: &[&[u8]], switches: &[c_int], planes: &Option<Planes>) -> bool {
+        let Some(last) = last_slice(units) else { return false };
+        let (slice, mut longer) = ([units[last], &[0xA5; END_BYTES]].concat(), units.to_vec());
+        longer[last] = &slice;
+        let (warnings, picture) = self.run(&longer, switches);
+        is_damage(&warnings) || picture != *planes
+    }
+
     fn run(&self, units: &[&[u8]], switches: &[c_int]) -> (Vec<c_int>, Option<Planes>) {
+        memory::filled_as_usual(|| self.decode(units, switches))
+    }
+
+    /// Its warnings, and its last picture before any error.
+    fn decode(&self, units: &[&[u8]], switches: &[c_int]) -> (Vec<c_int>, Option<Planes>) {
         let (mut has_more, mut warnings, mut last) = (1, Vec::new(), None);
         // SAFETY: the context is this thread's alone, and copies each unit. A picture lasts until it is
         // released.
@@ -197,26 +224,15 @@ fn named(units: &[&[u8]]) -> Option<Vec<Vec<u8>>> {
     units.iter().any(|it| with_named_lists(it).is_some()).then(|| units.iter().map(own).collect())
 }
 
+/// The units of the first 32 types are slices.
+fn last_slice(units: &[&[u8]]) -> Option<usize> {
+    units.iter().rposition(|unit| unit.first().is_some_and(|it| it >> 1 < 32))
+}
+
 fn slices(units: &[Vec<u8>]) -> Vec<&[u8]> {
     units.iter().map(Vec::as_slice).collect()
 }
 
 fn is_damage(warnings: &[c_int]) -> bool {
     warnings.iter().any(|&it| matches!(it, CTB_OUTSIDE_IMAGE_AREA | EOSS_BIT_NOT_SET))
-}
-
-/// What follows a picture's early end is left as it was allocated, and must compare as equal.
-pub fn with_filled_memory<T>(work: impl FnOnce() -> T) -> T {
-    fill_new_memory(true);
-    let result = work();
-    fill_new_memory(false);
-    result
-}
-
-fn fill_new_memory(_fills: bool) {
-    #[cfg(target_env = "gnu")]
-    // SAFETY: it only sets an option of the C library's allocator, while no other thread uses that.
-    unsafe {
-        libc::mallopt(libc::M_PERTURB, _fills.into());
-    }
 }

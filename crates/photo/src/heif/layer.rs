@@ -11,6 +11,7 @@ use crate::{PhotoError, damaged};
 
 /// A coded image: its configuration, which is named for its codec, and its data.
 pub struct Tile<'a> {
+    pub id: u64,
     pub configuration: boxes::Property<'a>,
     pub data: boxes::Pieces<'a>,
 }
@@ -33,7 +34,7 @@ impl<'a> Tile<'a> {
             _ => return None,
         };
         let configuration = *properties.iter().find(|it| it.0 == name)?;
-        Some(Self { configuration, data: items.data(id)? })
+        Some(Self { id, configuration, data: items.data(id)? })
     }
 }
 

@@ -12,6 +12,7 @@ mod hevc;
 mod layer;
 mod lengthening;
 mod library;
+mod memory;
 mod planes;
 mod threads;
 mod transform;
@@ -29,7 +30,7 @@ use self::layer::{Layer, Tile};
 use self::library::{Library, divided_by_alpha};
 use self::planes::{Colours, Manner, Planes};
 use self::transform::View;
-use super::file::Encoding;
+use super::file::{Encoding, bytes_at};
 use super::{CUT_OFF, Fit, PhotoError, damaged};
 
 const FULL_RANGE: u8 = 0x80;
@@ -41,7 +42,7 @@ pub struct Decoder<'a> {
     main: MainImage<'a>,
     is_avif: bool,
     library: Library,
-    hevc_images: Vec<(u64, Vec<&'a [u8]>)>,
+    hevc_images: Vec<Tile<'a>>,
     hevc: Option<hevc::Decoder>,
     av1: Option<av1::Decoder>,
     colours: HeifColours,
@@ -54,7 +55,8 @@ impl<'a> Decoder<'a> {
         let is_avif = header(file)?.encoding == Encoding::Avif;
         let needs_planes = colours == HeifColours::Planes;
         let missing = |error: libloading::Error| PhotoError::NeedsLibheif(error.to_string());
-        let (library, hevc_images) = (Library::load().map_err(missing)?, boxes::hevc_images(file));
+        let (library, mut hevc_images) = (Library::load().map_err(missing)?, Tile::all(file));
+        hevc_images.retain(|it| it.configuration.0 == b"hvcC");
         let needs_hevc = !hevc_images.is_empty() || !is_avif;
         let hevc = needs_hevc.then(hevc::Decoder::load).transpose().map_err(missing)?;
         let av1 = (needs_planes && is_avif).then(av1::Decoder::load);
@@ -69,13 +71,20 @@ impl<'a> Decoder<'a> {
         if boxes::has_hole(self.file) {
             return Err(damaged("zeros stand in for a part of it"));
         }
+        let is_new = self.colours == HeifColours::Planes;
         match &self.layers() {
             Some((colour, alpha))
-                if self.colours == HeifColours::Planes || self.libheif_misreads(&colour.tiles) =>
+                if is_new
+                    || alpha.iter().chain([colour]).any(|it| self.libheif_misreads(&it.tiles)) =>
             {
                 self.convert(colour, alpha.as_ref(), specs)
             }
-            None if self.libheif_misreads(&Tile::all(self.file)) => Err(PhotoError::Misread),
+            None if self.libheif_misreads(&self.hevc_images) => Err(PhotoError::Misread),
+            // Pillow reads none of them, and libheif's colours differ between its releases.
+            None if is_new && self.is_avif => Err(PhotoError::Unsupported(
+                "programs disagree on an AVIF that is neither one image nor a plain grid of them; \
+                 save it again",
+            )),
             _ => self.ask_libheif(specs),
         }
     }
@@ -83,19 +92,19 @@ impl<'a> Decoder<'a> {
     /// A stored bundle keeps libheif's pixels, but not those that come of a fault in its codec.
     fn libheif_misreads(&self, tiles: &[Tile]) -> bool {
         let Some(hevc) = &self.hevc else { return false };
-        let is_misread = |Tile { configuration: (name, settings), data }: &Tile| {
+        let is_misread = |Tile { configuration: (name, settings), data, .. }: &Tile| {
             let data = data.concat();
             let units = boxes::units(settings, &data).filter(|_| name == b"hvcC");
             units.is_some_and(|it| hevc.needs_named_lists(&it))
         };
-        hevc::with_filled_memory(|| tiles.iter().any(is_misread))
+        memory::filled(|| tiles.iter().any(is_misread))
     }
 
     /// `stream` is what the main image's own says, if that is HEVC.
     fn has_full_range(&self, stream: Option<Colours>) -> bool {
         let Self { file, ref main, .. } = *self;
         let boxed = main.range_flags.first().map(|&flags| flags & FULL_RANGE != 0);
-        match stream.filter(|_| self.hevc_images.iter().any(|it| it.0 == main.coded_id)) {
+        match stream.filter(|_| self.hevc_images.iter().any(|it| it.id == main.coded_id)) {
             // Sony's cameras say so in the stream, and wrongly the opposite in the box. A stream that
             // names no matrix may have only the standard's default.
             Some(it) if !it.has_full_range && it.matrix != hevc::UNSPECIFIED => false,
@@ -130,7 +139,12 @@ impl<'a> Decoder<'a> {
             let view = upright(size, &steps)?;
             Ok(view.cropped(Fit::part_of_all(&fits(view.size(), specs))).coded_part())
         };
-        let decode = |layer: &Layer| layer.planes(wanted, |tile| self.planes(tile)?.checked());
+        let decode = |layer: &Layer| {
+            layer.planes(wanted, |tile| {
+                let planes = self.planes(tile)?.checked()?;
+                check_size(file, tile.id, planes.size()).map(|()| planes)
+            })
+        };
         let to_rgb = |planes: Planes, boxed: Option<Colours>, has_full_range| {
             let colours = boxed.unwrap_or(planes.colours);
             match is_avif {
@@ -140,7 +154,7 @@ impl<'a> Decoder<'a> {
         };
         let decode_both = || (decode(colour), alpha.map(decode).transpose());
         let (colour, alpha) = match self.hevc {
-            Some(_) => hevc::with_filled_memory(decode_both),
+            Some(_) => memory::filled(decode_both),
             None => decode_both(),
         };
         let (colour, alpha) = (colour?, alpha?);
@@ -163,7 +177,7 @@ impl<'a> Decoder<'a> {
         }))
     }
 
-    fn planes(&self, Tile { configuration, data }: &Tile) -> Result<Planes, PhotoError> {
+    fn planes(&self, Tile { configuration, data, .. }: &Tile) -> Result<Planes, PhotoError> {
         let (data, is_malformed) =
             (data.concat(), || damaged("its codec's settings make no sense"));
         match (configuration, &self.av1, &self.hevc) {
@@ -182,13 +196,20 @@ impl<'a> Decoder<'a> {
     fn check_streams(&self) -> Result<Option<Colours>, PhotoError> {
         let Some(hevc) = &self.hevc else { return Ok(None) };
         let (main, colours) = (self.main.coded_id, OnceLock::new());
-        let check = |(id, units): &(u64, Vec<_>)| {
-            if let Some(described) = hevc.check(units)?.filter(|_| *id == main) {
-                _ = colours.set(described);
+        let check = |Tile { id, configuration, data }: &Tile| {
+            let data = data.concat();
+            let Some(units) = boxes::units(configuration.1, &data) else { return Ok(()) };
+            let Some(planes) = hevc.check(&units)? else { return Ok(()) };
+            if *id == main {
+                _ = colours.set(planes.colours);
             }
-            Ok(())
+            // A thumbnail's size does not matter.
+            match boxes::is_a_part(self.file, *id) {
+                true => check_size(self.file, *id, planes.size()),
+                false => Ok(()),
+            }
         };
-        hevc::with_filled_memory(|| threads::share(self.hevc_images.iter(), check))?;
+        memory::filled(|| threads::share(self.hevc_images.iter(), check))?;
         Ok(colours.into_inner())
     }
 
@@ -206,9 +227,30 @@ impl<'a> Decoder<'a> {
         let steps = main.transformations(file);
         let left = if transform::is_beyond_libheif(&steps) { &steps[..] } else { &[] };
         let size = [image.width(), image.height()].map(|it| it as usize);
+        check_size(file, main.id, size)?;
         Ok(fitted(&upright(size, left)?, specs, |[column, row], pixels| {
             pixels.copy_from_slice(&image.as_chunks().0[row * size[0] + column..][..pixels.len()]);
         }))
+    }
+}
+
+/// Fails unless an image came out of its decoder in the size that the file states. Some programs
+/// would show a larger one's padding, and others would cut it off or shrink the whole.
+fn check_size(file: &[u8], id: u64, size: [usize; 2]) -> Result<(), PhotoError> {
+    let mut properties = boxes::properties_of(file, id).unwrap_or_default();
+    let Some(&(_, stated)) = properties.iter().find(|it| it.0 == b"ispe") else { return Ok(()) };
+    let [across, down] = [4, 8].map(|at| bytes_at(stated, at).map_or(0, u32::from_be_bytes));
+    // Some encoders state the size after its crop or its turn.
+    properties.retain(boxes::is_transformation);
+    let shown = View::new(size, &properties).map(|it| it.size());
+    let mut sizes = shown.into_iter().chain([size.map(|it| it as u32)]);
+    let is_turned = properties.iter().any(|it| it.0 == b"irot");
+    match sizes.any(|it| it == [across, down] || is_turned && it == [down, across]) {
+        true => Ok(()),
+        false => Err(PhotoError::Unsupported(
+            "this photo is coded in another size than it states, so programs disagree on its \
+             pixels; save it again",
+        )),
     }
 }
 

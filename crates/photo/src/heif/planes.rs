@@ -119,6 +119,20 @@ impl Planes {
         }
     }
 
+    /// Whether some block of 16 by 16 pixels may have nothing but this byte, in every plane.
+    pub fn may_have_block_of(&self, byte: u8) -> bool {
+        let [width, height] = self.size();
+        let places = |side: usize| (0..side).step_by(8).chain(side.checked_sub(1));
+        let has_byte = |column: usize, row: usize| {
+            self.planes.iter().all(|plane| {
+                let at =
+                    row * plane.size[1] / height * plane.stride() + column * plane.stride() / width;
+                plane.bytes.get(at) == Some(&byte)
+            })
+        };
+        places(height).any(|row| places(width).any(|column| has_byte(column, row)))
+    }
+
     /// Zeros of this size, and otherwise alike.
     pub fn blank(&self, size: [usize; 2]) -> Self {
         let blank = |size| {

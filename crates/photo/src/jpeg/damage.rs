@@ -67,7 +67,8 @@ fn read_scan(
         if units.has_more_blocks() {
             return Err(TOO_LONG);
         }
-        let fills_a_word = stray.len() < WORD && scan.band.len() == 64 && end < file.len();
+        let fills_a_word =
+            stray.len() < WORD && scan.band.len() == 64 && end == scan.data.end && end < file.len();
         let mut is_no_unit = || units.read(0..1, &mut [], &mut Coefficients::default()).is_none();
         if !(is_padding(read, stray) || fills_a_word && is_no_unit()) {
             return Err(TOO_LONG);
