@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Result;
 use tailcut_bundle::manifest::OutputSpec;
 
-use super::{Found, Image, Labels, entries, name};
+use super::{Evidence, Found, Image, Labels, entries, name};
 
 const EXTENSIONS: [&str; 8] = ["jpg", "jpeg", "png", "webp", "gif", "heic", "heif", "avif"];
 
@@ -68,9 +68,14 @@ fn classes(folders: &[&str], output: &OutputSpec) -> Option<Labels> {
     let labelled: Option<Vec<usize>> = folders.iter().map(by_label).collect();
     let in_order = (folders.len() == output.classes).then(|| Vec::from_iter(0..output.classes));
     match (labelled, folders.iter().map(by_number).collect()) {
-        (Some(classes), _) => Some(Labels { classes, are_guessed: false, rival: None }),
-        // torchvision puts the folder `10` before `2`.
-        (_, Some(classes)) => Some(Labels { classes, are_guessed: false, rival: in_order }),
-        _ => in_order.map(|classes| Labels { classes, are_guessed: true, rival: None }),
+        (Some(classes), _) if folders.iter().any(|it| it.parse::<usize>().is_err()) => {
+            Some(Labels { classes, evidence: Evidence::Names, rival: None })
+        }
+        (Some(classes), _) => Some(Labels { classes, evidence: Evidence::Numbers, rival: None }),
+        // Months and users have numbers too, and torchvision puts the folder `10` before `2`.
+        (_, Some(classes)) => {
+            Some(Labels { classes, evidence: Evidence::Numbers, rival: in_order })
+        }
+        _ => in_order.map(|classes| Labels { classes, evidence: Evidence::Order, rival: None }),
     }
 }

@@ -7,7 +7,7 @@ use std::path::Path;
 use anyhow::Result;
 use flate2::read::MultiGzDecoder;
 
-use super::{Found, Image, Labels, entries, name, unusable};
+use super::{Evidence, Found, Image, Labels, entries, name, unusable};
 
 const GZIP_MAGIC: [u8; 2] = [0x1F, 0x8B];
 const UNSIGNED_BYTE: u8 = 0x08;
@@ -30,7 +30,10 @@ pub(super) fn open(dir: &Path, classes: Option<usize>) -> Result<Option<Found>> 
     let labels = find("labels").zip(classes);
     let labels =
         labels.map(|(path, classes)| read_labels(path, images.len(), classes)).transpose()?;
-    Ok(Some((images, labels.map(|classes| Labels { classes, are_guessed: false, rival: None }))))
+    Ok(Some((
+        images,
+        labels.map(|classes| Labels { classes, evidence: Evidence::Names, rival: None }),
+    )))
 }
 
 /// They are of one size, and grey or with interleaved colours.

@@ -29,10 +29,19 @@ pub struct Dataset {
 
 struct Labels {
     classes: Vec<usize>,
-    /// From the alphabetical order of their folders.
-    are_guessed: bool,
+    evidence: Evidence,
     /// Another way to read their folders' names.
     rival: Option<Vec<usize>>,
+}
+
+/// What says that an image has its class.
+enum Evidence {
+    /// A file of labels, or a folder with the name of one of the model's classes.
+    Names,
+    /// Its folder's name is a number.
+    Numbers,
+    /// The alphabetical order of the folders.
+    Order,
 }
 
 enum Image {
@@ -115,18 +124,30 @@ impl Dataset {
         self.labels.as_ref().map(|labels| labels.classes[index])
     }
 
-    /// Each image's true class, given the model's class for some of them. Labels that are guessed
-    /// count only if the model gives most images of every folder that folder's class.
+    /// Each image's true class, given the model's class for some of them. Folders that do not have
+    /// the classes' names may be albums or dates, so they count only if the model bears them out.
     pub fn truth(&self, given: impl Iterator<Item = (usize, usize)> + Clone) -> Option<&[usize]> {
-        let Labels { classes, are_guessed, rival } = self.labels.as_ref()?;
+        let Labels { classes, evidence, rival } = self.labels.as_ref()?;
         let hits = |classes: &&Vec<usize>| given.clone().filter(|it| classes[it.0] == it.1).count();
         let classes = rival.iter().chain([classes]).max_by_key(hits)?;
-        let mut leads = BTreeMap::<usize, isize>::new();
+        // For each class: the images in its folder, those that the model gives it, and both.
+        let mut counts = BTreeMap::<usize, [f64; 3]>::new();
         for (image, class) in given {
-            *leads.entry(classes[image]).or_default() +=
-                if class == classes[image] { 1 } else { -1 };
+            counts.entry(classes[image]).or_default()[0] += 1.0;
+            counts.entry(class).or_default()[1] += 1.0;
+            counts.entry(class).or_default()[2] += f64::from(class == classes[image]);
         }
-        (!are_guessed || leads.values().all(|&lead| lead > 0)).then_some(classes)
+        let sum = |term: fn(&[f64; 3]) -> f64| counts.values().map(term).sum::<f64>();
+        let (all, right) = (sum(|it| it[0]), sum(|it| it[2]));
+        let by_chance = sum(|it| it[0] * it[1]) / all;
+        let is_borne_out = match evidence {
+            Evidence::Names => true,
+            // A sound model may be weak on some classes, so this goes by Cohen's kappa.
+            Evidence::Numbers => right - by_chance >= (all - by_chance) / 2.0,
+            // A few folders out of order would hardly move that.
+            Evidence::Order => counts.values().all(|it| it[0] == 0.0 || it[2] > it[0] / 2.0),
+        };
+        is_borne_out.then_some(classes)
     }
 }
 

@@ -98,3 +98,18 @@ fn numbered_folders_are_read_in_the_order_that_the_model_bears_out() {
         assert_eq!(data.truth(given.iter().copied().enumerate()), Some(&given[..]));
     }
 }
+
+#[test]
+fn numbered_folders_are_classes_only_if_the_model_bears_them_out() {
+    let paths = Vec::from_iter((0..12).map(|photo| format!("0{}/{photo}.png", 1 + photo / 6)));
+    let dir = photos(&Vec::from_iter(paths.iter().map(String::as_str)));
+    for names in [Value::Null, json!(["cat", "dog", "owl"]), json!(["01", "02", "03"])] {
+        let data = open(&dir, names).unwrap();
+        let has_truth = |given: Vec<usize>| data.truth(given.into_iter().enumerate()).is_some();
+        let mut right = labels(&data).unwrap();
+        assert!(!has_truth(vec![right[0]; 12]));
+        assert!(!has_truth(Vec::from_iter((0..12).map(|photo| photo % 3))));
+        right.swap(0, 11);
+        assert!(has_truth(right));
+    }
+}
