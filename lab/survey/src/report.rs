@@ -238,6 +238,9 @@ fn warnings(log: &Log, fit: &Fit) -> Vec<String> {
             log.unattributed.len()
         ));
     }
+    if log.servers.len() > fit.servers {
+        warnings.push(format!("The log has {} addresses, of which {} were usually in service at once. The forecast is for that many.", log.servers.len(), fit.servers));
+    }
     if log.skipped > 0 {
         warnings.push(format!("{} lines were left out: they were bad requests.", log.skipped));
     }

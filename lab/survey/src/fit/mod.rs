@@ -4,6 +4,8 @@
 //! order. So inference is timed only on requests that found a lane free, and a stall is a silence: a
 //! server owes answers and gives none, for much longer than an inference takes.
 
+mod service;
+
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::fmt::Write;
@@ -11,6 +13,7 @@ use std::ops::Range;
 
 use anyhow::{Result, ensure};
 
+use self::service::Service;
 use crate::log::{Log, Request};
 
 const FEWEST_REQUESTS: usize = 500;
@@ -32,6 +35,7 @@ const SHORTEST_RUN_S: f64 = 10.0;
 const WARMUP_QUERIES: f64 = 2000.0;
 
 pub struct Fit {
+    /// As many as the typical request found in service.
     pub servers: usize,
     pub lanes: u16,
     /// Queries a second, in equal steps over the log.
@@ -84,18 +88,19 @@ impl Fit {
         timed.retain(|timed| !overlaps(&stalls[timed.server], &timed.during));
         let inference = Inference::of(&timed, crowding(&timed))?;
 
+        let service = Service::of(log);
         let is_shared = |stall: &&Range<f64>| {
             let middle = stall.start.midpoint(stall.end);
             let stalled =
                 stalls.iter().filter(|stalls| overlaps(stalls, &(middle..middle))).count();
-            stalled >= 3 && 2 * stalled > stalls.len()
+            stalled >= 3 && 2 * stalled > service.count_at(middle)
         };
         let (shared, own): (Vec<_>, Vec<_>) = stalls.iter().flatten().partition(is_shared);
         let occasions = occasions(shared.clone());
         let recur = occasions >= FEWEST_SHARED_STALLS;
-        let server_seconds = log.span_s * log.servers.len() as f64;
+        let server_seconds = service.server_seconds();
         Ok(Self {
-            servers: log.servers.len(),
+            servers: service.typical_count(log),
             lanes,
             rates: rates(log),
             burst: burst(log, inference.median_s),

@@ -104,3 +104,27 @@ fn most_short_stalls_are_told_from_slow_inferences() {
     assert!((0.01..0.02).contains(&fit.own_stalls.unwrap().share));
     assert!(fit.inference.slow_share < 0.015, "{}", fit.inference.slow_share);
 }
+
+#[test]
+fn a_server_that_takes_anothers_place_is_not_one_more() {
+    // Six servers answer in turns, and each stalls for a second in every hundred.
+    let fit = |generation: fn(usize, f64) -> usize| {
+        let mut servers = vec![Vec::new(); 18];
+        for number in 0..60_000 {
+            let (server, start) = (number % 6, number as f64 / 100.0);
+            let stalled_s = (1.0 - (start + 10.0 * server as f64 + 5.0) % 100.0).max(0.0);
+            let request = Request { start, end: start + stalled_s + 0.02, answered: true };
+            servers[server + 6 * generation(server, start)].push(request);
+        }
+        servers.retain(|it| !it.is_empty());
+        Fit::new(&Log::new(servers), 4).unwrap()
+    };
+    let steady = fit(|_, _| 0).own_stalls.unwrap().share;
+    let in_turns = |server, at| usize::from(at > 100.0 + 60.0 * server as f64);
+    let and_back = |_, at| usize::from((200.0..400.0).contains(&at));
+    for generation in [in_turns, and_back, |_, at| (at / 200.0) as usize] {
+        let Fit { servers, own_stalls, .. } = fit(generation);
+        assert_eq!(servers, 6);
+        assert_near(own_stalls.unwrap().share, steady, 0.05);
+    }
+}
