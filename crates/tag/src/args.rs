@@ -20,6 +20,9 @@ pub struct Args {
     /// The lines are added to this file. A photo that has its tags there is passed over
     #[arg(long, value_name = "FILE.jsonl")]
     pub(crate) out: PathBuf,
+    /// The lines were made when these photos were in another place, so a changed photo replaces its line
+    #[arg(long)]
+    pub(crate) moved: bool,
     /// Each as `MODEL` or `MODEL/VERSION` [default: the one that answers at /classify]
     #[arg(long, value_name = "A,B,...", value_delimiter = ',')]
     pub(crate) models: Vec<String>,

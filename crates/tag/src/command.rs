@@ -1,12 +1,14 @@
 //! The command's loop, which reads, sends and records many photos at once.
 
 use std::cell::Cell;
+use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, ensure};
 use futures::{StreamExt, stream};
 use indicatif::{ProgressBar, ProgressStyle};
 use rustix::process::{Resource, getrlimit};
+use tailcut_objects::is_url;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::task::spawn_blocking;
 
@@ -33,6 +35,8 @@ const KIB_AHEAD: usize = 128 << 10;
 const REPORT_EVERY: Duration = Duration::from_secs(10);
 /// How many of the files that are left for the next run are named.
 const MOST_NAMED: u64 = 20;
+const ANOTHERS_LINE: &str = "its path has the line of a photo in another folder; give each folder \
+    its own `--out`, or pass `--moved` if this is that folder in a new place";
 
 /// Succeeds once every file has a line.
 pub fn run(mut args: Args) -> Result<()> {
@@ -78,6 +82,8 @@ async fn tag(args: &Args, source: &Source) -> Result<()> {
     let [held, sent, turns] = [most_kib + kib_ahead, most_kib, at_once].map(Semaphore::new);
     let most_bytes = u64::from(args.max_body_mb) << 20;
     let (under_way, busy_since) = (Cell::new(0), Cell::new(Instant::now()));
+    let origin = source.origin();
+    let origin_of = |path: &Path| origin.as_deref().filter(|_| path.is_relative() && !is_url(path));
     let tag_one = async |mut file: File| {
         if file.bytes.is_none() {
             file = spawn_blocking(move || file.measure().map(|()| file)).await??;
@@ -85,12 +91,22 @@ async fn tag(args: &Args, source: &Source) -> Result<()> {
         let kib =
             file.bytes.unwrap_or(0).min(most_bytes).div_ceil(1 << 10).min(most_kib as u64) as u32;
         let _room = held.acquire_many(kib).await?;
-        let (read, file) = spawn_blocking(move || (file.read(most_bytes), file)).await?;
-        let photo = match read? {
-            Ok(photo) => photo,
+        let (read, mut file) = spawn_blocking(move || (file.read(most_bytes), file)).await?;
+        let read = read?.map(|photo| (format!("{:x}", photo.sha256), photo));
+        let may_be_anothers = |line: &mut Earlier| {
+            let is_same_photo = match &read {
+                Ok((sha256, _)) => line.has_tags_of(sha256) || line.has_other_tags_of(sha256),
+                Err(outcome) => matches!(outcome, Outcome::Unchanged),
+            };
+            !is_same_photo && !args.moved && line.is_from_elsewhere(origin_of(&file.path))
+        };
+        if file.earlier.take_if(may_be_anothers).is_some() {
+            return Ok((file, None, Outcome::Left(ANOTHERS_LINE.into())));
+        }
+        let (sha256, photo) = match read {
+            Ok(read) => read,
             Err(outcome) => return Ok((file, None, outcome)),
         };
-        let sha256 = format!("{:x}", photo.sha256);
         if file.earlier.is_some_and(|line| line.has_tags_of(&sha256)) {
             return Ok((file, Some(sha256), Outcome::Unchanged));
         }
@@ -136,7 +152,8 @@ async fn tag(args: &Args, source: &Source) -> Result<()> {
                     }
                 }
             }
-            record(&mut output, file, sha256, outcome)?;
+            let origin = origin_of(&file.path);
+            record(&mut output, file, origin, sha256, outcome)?;
             bar.inc(1);
             if bar.is_hidden() && reported.elapsed() >= REPORT_EVERY {
                 reported = Instant::now();
@@ -162,11 +179,19 @@ async fn tag(args: &Args, source: &Source) -> Result<()> {
 }
 
 /// `sha256` is that of the file's content, if it was read.
-fn record(output: &mut Output, file: File, sha256: Option<String>, outcome: Outcome) -> Result<()> {
+fn record(
+    output: &mut Output,
+    file: File,
+    origin: Option<&str>,
+    sha256: Option<String>,
+    outcome: Outcome,
+) -> Result<()> {
     let is_sound = |content: &String| file.earlier.is_some_and(|it| it.has_other_tags_of(content));
     match outcome {
         Outcome::Tagged(members) => {
-            output.add(&Line::new(&file.path, sha256, file.stamp).with(&members))?;
+            output.add(
+                &Line::new(&file.path, sha256, file.stamp).with_origin(origin).with(&members),
+            )?;
         }
         Outcome::Failed(members) => {
             let line = Line::new(&file.path, sha256, None).with(&members);

@@ -30,6 +30,7 @@ pub struct Earlier {
     /// Its place in the output, from 1.
     pub number: u64,
     says: Says,
+    origin: Option<Hash>,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -100,7 +101,7 @@ impl Earlier {
                 labels: line.most_labels() as u32,
             },
         };
-        Self { number, says }
+        Self { number, says, origin: line.origin.as_ref().map(hash) }
     }
 
     /// Makes it the latest line of its `path`, and gives the one that was.
@@ -111,6 +112,11 @@ impl Earlier {
 
     pub fn has_stamp(&self, now: Option<String>) -> bool {
         matches!(self.says, Says::Tags { stamp: Some(then), .. } if Some(then) == now.map(hash))
+    }
+
+    /// Whether it is known to be for a file in another folder than this `origin`.
+    pub fn is_from_elsewhere(&self, origin: Option<&str>) -> bool {
+        self.origin.zip(origin).is_some_and(|(then, now)| then != hash(now))
     }
 
     pub fn has_tags_of(&self, content: &str) -> bool {

@@ -27,6 +27,9 @@ pub struct Line {
     /// While the file has this stamp, it need not be read to know its content.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub stamp: Option<String>,
+    /// Stands for the folder that `path` was in. Release 0.6 wrote none.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub origin: Option<String>,
     #[serde(skip_serializing)]
     kind: Option<IgnoredAny>,
     #[serde(skip_serializing)]
@@ -51,6 +54,10 @@ impl Line {
     pub fn new(path: &Path, sha256: Option<String>, stamp: Option<String>) -> Self {
         let path_bytes = path.to_str().is_none().then(|| path.as_os_str().as_bytes().into());
         Self { path: path.to_string_lossy().into(), path_bytes, sha256, stamp, ..Self::default() }
+    }
+
+    pub fn with_origin(self, origin: Option<&str>) -> Self {
+        Self { origin: origin.map(String::from), ..self }
     }
 
     pub fn parse(json: &[u8]) -> Result<Self> {

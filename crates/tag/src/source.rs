@@ -81,6 +81,16 @@ impl Source {
         Ok(Self::Folder(folder.clone()))
     }
 
+    /// A short name for the folder that relative paths start from.
+    pub fn origin(&self) -> Option<String> {
+        let folder = match self {
+            Self::Folder(folder) => fs::canonicalize(folder).ok()?,
+            Self::Bucket { bucket, prefix } => bucket.url_of(prefix).into(),
+            Self::Stdin { .. } => fs::canonicalize(".").ok()?,
+        };
+        Some(blake3::hash(folder.as_os_str().as_bytes()).to_hex()[..12].into())
+    }
+
     /// Where a line's `path` is, for the user.
     pub fn show(&self, path: &Path) -> String {
         match self {
