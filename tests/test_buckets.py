@@ -300,3 +300,16 @@ def test_a_store_that_checks_signatures_and_rights(fleet, nodes, pngs, out, tmp_
 
         url = bucket.put_folder("bundle", DEMO_BUNDLE)
         assert deployed(nodes, url, "s3") == deployed(nodes, DEMO_BUNDLE, "disk")
+
+
+def test_a_model_does_not_take_the_weights_of_another_beside_it(nodes, gateway, bucket, tmp_path):
+    model = onnx.load(DEMO_BUNDLE / "model.onnx")
+    onnx.save(model, tmp_path / "a.onnx", save_as_external_data=True, location="a.onnx.data")
+    graph = (tmp_path / "a.onnx").read_bytes()
+    bucket.put({"renamed.onnx": graph, "a.onnx.data": (tmp_path / "a.onnx.data").read_bytes()})
+    nodes.run("deploy", f"{bucket.url}/renamed.onnx", "--form=logits")
+
+    bucket.put({"a.onnx": (DEMO_BUNDLE / "model.onnx").read_bytes()})
+    flags = "--form=logits", "--version=2"
+    said = nodes.run("deploy", f"{bucket.url}/renamed.onnx", *flags, check=False).stderr
+    assert "not named as its weights" in said

@@ -37,9 +37,8 @@ pub fn copy(mirror: &Mirror, key: &str) -> Result<()> {
     let subfolders = copy_in(mirror, &folder, &is_needed)?;
     // Triton serves the highest number, and a repository on the hub keeps its export in `onnx/`.
     let numbered = subfolders.iter().filter_map(|it| Some((it.parse::<u64>().ok()?, it)));
-    if let Some(inner) =
-        numbered.max().map(|it| it.1).or(subfolders.iter().find(|it| *it == "onnx"))
-    {
+    let export = subfolders.iter().find(|it| *it == "onnx");
+    for inner in numbered.max().map(|it| it.1).into_iter().chain(export) {
         fs::create_dir_all(mirror.path_of(&format!("{folder}{inner}")))?;
         copy_in(mirror, &format!("{folder}{inner}/"), &is_onnx)?;
     }
@@ -91,11 +90,28 @@ fn copy_in(mirror: &Mirror, folder: &str, wanted: &dyn Fn(&str) -> bool) -> Resu
         }
     }
     let mut named = Vec::from_iter(named.iter().filter_map(|name| key_inside(folder, name)));
+    for owner in Vec::from_iter(named.iter().filter_map(|key| owner_of(key))) {
+        if !keys.contains(&owner) && is_listed(mirror, &owner)? {
+            named.push(owner);
+        }
+    }
     named.sort();
     named.dedup();
     named.retain(|key| !keys.contains(key));
     mirror.copy(&named)?;
     Ok(subfolders)
+}
+
+/// The model that a file of weights is named after. If that is there, no other may take them.
+fn owner_of(key: &str) -> Option<String> {
+    let (folder, name) = split(key);
+    Some(format!("{folder}{}.onnx", name.split_once(".onnx")?.0))
+}
+
+fn is_listed(mirror: &Mirror, key: &str) -> Result<bool> {
+    // A key comes before all others that begin with it.
+    let first = mirror.bucket.pages(key, "/").next().transpose()?;
+    Ok(first.is_some_and(|(objects, _)| objects.iter().any(|it| it.key == key)))
 }
 
 /// `None` if the name leads out of the folder.
