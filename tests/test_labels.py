@@ -38,7 +38,6 @@ READABLE = {
     "CSV with more columns": "id,name,note\n" + lines('{number},"{name}",x'),
     "CSV under a title": "Colours,,\n,,\nName,tag_id,count\n"
     + lines('"{name}",4{number},7', range(3)),
-    "CSV with no heading": lines('4{number},"{name}",0,9', range(3)),
     "CSV of one column": "label\n" + lines('"{name}"', range(3)),
     "CSV with an empty column": "name,\n" + lines('"{name}",', range(3)),
     "numbered under a heading": "names:\n" + lines("  {number}: {name}"),
@@ -67,7 +66,7 @@ WITH_NUMBERS += [["age: [0, 18)", "size=[5-9]", "sad :("]]
 WITH_NUMBERS += [[",", "'", "["], ["Smith, Ann", "Lee, Bo", "Roe, Cy"], ['"Heroes"', "'a'", "b,"]]
 WITH_NUMBERS += [["rating:safe", "rating:questionable", "rating:explicit"]]
 WITH_NUMBERS += [["Golf, 2012", "Polo, 2010", "Up, 2015"]]
-WITH_NUMBERS += [["001.Cat", "002.Dog", "003.Cow"], ["Boeing 747", "Airbus 320", "ATR 72"]]
+WITH_NUMBERS += [["001.Cat", "002.Dog", "003.Cow"]]
 
 
 @pytest.mark.parametrize(

@@ -19,12 +19,12 @@ Fields = dict[str, Any]
 
 def find_model(
     model: str | Path, labels: Path | None = None, prompt: str | None = None
-) -> tuple[Path, str | None]:
-    """Its ONNX file. For a model on the hub or in a folder, also the name that it has there."""
+) -> tuple[Path, str]:
+    """Its ONNX file, and the name that `deploy` gives it."""
     found = json.loads(
         _run("find-model", *words({"labels": labels, "prompt": prompt}), "--", model)
     )
-    return (Path(found["file"]), found["name"]) if found else (Path(model), None)
+    return (Path(found["file"]), found["name"]) if found else (Path(model), "model")
 
 
 def read_manifest(bundle: Path) -> Fields:
@@ -56,6 +56,11 @@ def read_labels(model: Path, classes: int, file: Path | None, flags: Fields) -> 
     """The names in `file`, or else those in the model's configuration."""
     given = words(flags | {"classes": classes, "labels": file})
     names: list[str] | None = json.loads(_run("read-labels", *given, model.absolute()))
+    return names
+
+
+def read_column(file: Path, column: str) -> list[str]:
+    names: list[str] = json.loads(_run("read-column", "--", file, column))
     return names
 
 

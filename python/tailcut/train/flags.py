@@ -54,6 +54,7 @@ def add_model_flags(parser: argparse.ArgumentParser) -> None:
     add("--form", choices=[*FORMS, EMBEDDING], help="what that output means: see docs/outputs.md")
     add("--threshold", type=float, help="the probability at which a photo has a tag (default: 0.5)")
     add("--labels", type=Path, metavar="FILE", help="class names: one a line, or CSV, JSON or YAML")
+    add("--labels-column", metavar="COLUMN", help="its names' heading or number there, or `line`")
     add("--prompt", metavar="TEXT", help="for SigLIP or CLIP, the sentence around each label's {}")
     add("--name", help="the name that clients ask for (default: the file's)")
 

@@ -22,6 +22,7 @@ use tailcut_bundle::{Bundle, Form, MANIFEST_FILE, MODEL_FILE, Manifest};
 use tailcut_bundle::{MAX_INPUT_BYTES, onnx, sha256, weights};
 
 use self::input::Port;
+use self::source::Source;
 use crate::library;
 use crate::{Device, Runtime};
 
@@ -106,14 +107,8 @@ fn open_or_make(
     scratch: &Path,
     stored: impl FnOnce(&Manifest) -> Result<Stored>,
 ) -> Result<(Bundle, Vec<String>)> {
-    if path.is_file() || path.extension().is_some_and(|kind| kind == "onnx") && !path.is_dir() {
-        return write(path, None, args, scratch, stored);
-    }
-    if let Some(file) = triton::model_file(path)? {
-        return write(&file, None, args, scratch, stored);
-    }
     if let Some(source) = source::find(path, &args.labels)? {
-        return write(&source.file, Some(source.name), args, scratch, stored);
+        return write(&source, args, scratch, stored);
     }
     let Args { name, version, .. } = args;
     ensure!(
@@ -136,21 +131,18 @@ fn open_or_make(
     Ok((bundle, Vec::new()))
 }
 
-/// Writes the bundle into the folder `out`, and proves that it runs. `name` replaces the file's.
+/// Writes the bundle into the folder `out`, and proves that it runs.
 fn write(
-    path: &Path,
-    name: Option<String>,
+    source: &Source,
     args: &Args,
     out: &Path,
     stored: impl FnOnce(&Manifest) -> Result<Stored>,
 ) -> Result<(Bundle, Vec<String>)> {
-    if name.is_none() {
-        args.labels.ensure_no_prompt()?;
-    }
+    let path = &source.file;
     let write = || {
         let (model, mut notes) =
             read_model(path, args.outputs.output.as_deref(), args.outputs.form)?;
-        let manifest = describe(path, name, &model, args, stored, &mut notes)?;
+        let manifest = describe(source, &model, args, stored, &mut notes)?;
         manifest.check().map_err(|problem| anyhow!(problem))?;
         fs::write(out.join(MODEL_FILE), model)?;
         fs::write(out.join(MANIFEST_FILE), to_json(&manifest))?;
@@ -184,15 +176,14 @@ fn load(model: &[u8]) -> Result<(ort::session::Session, onnx::Graph)> {
 }
 
 fn describe(
-    path: &Path,
-    name: Option<String>,
+    source: &Source,
     model: &[u8],
     args: &Args,
     stored: impl FnOnce(&Manifest) -> Result<Stored>,
     notes: &mut Vec<String>,
 ) -> Result<Manifest> {
     let (mut session, graph) = load(model)?;
-    let config = args.input.config(path)?;
+    let config = args.input.config(&source.file)?;
     let input = input::describe(&Port::of(&session)?, &args.input, &config, notes)?;
     if input.tensors_only {
         notes.push("it will take tensors only; for photos too, pass `--mean` and `--std`".into());
@@ -211,16 +202,13 @@ fn describe(
         ensure!(args.labels.file.is_none(), "{why}");
         notes.push(format!("it gives no labels, since {why}"));
     } else {
-        output.labels =
-            labels::choose(args.labels.file.as_deref(), &config.labels, output.classes)?;
+        let (file, column) = (args.labels.file.as_deref(), args.labels.column.as_deref());
+        output.labels = labels::choose(file, column, &config.labels, output.classes)?;
     }
-    let stem = path.file_stem().unwrap_or_default().to_string_lossy();
-    let (name, version) =
-        triton::names(path).unwrap_or_else(|| (name.unwrap_or(stem.into()), "1".into()));
     let mut manifest = Manifest {
         format: input.format(),
-        model: args.name.clone().unwrap_or_else(|| model_name(&name)),
-        version: args.version.clone().unwrap_or(version),
+        model: args.name.as_ref().unwrap_or(&source.name).clone(),
+        version: args.version.as_ref().unwrap_or(&source.version).clone(),
         input,
         other_outputs,
         output,

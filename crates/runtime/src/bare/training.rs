@@ -11,7 +11,7 @@ use serde::de::DeserializeOwned;
 use serde_json::json;
 use tailcut_bundle::Bundle;
 use tailcut_bundle::manifest::InputSpec;
-use tailcut_photo::Photo;
+use tailcut_photo::{Photo, PhotoError};
 
 use super::input::{self, Port};
 use super::{FormFlag, labels, outputs, source};
@@ -19,7 +19,7 @@ use crate::{Runtime, timing};
 
 #[derive(clap::Subcommand)]
 pub enum Step {
-    /// Prints the ONNX file and the name of a model on the hub or in a folder, and otherwise null.
+    /// Prints a model's ONNX file and name, or null if it finds none.
     #[command(hide = true)]
     FindModel {
         model: PathBuf,
@@ -71,6 +71,9 @@ pub enum Step {
         #[command(flatten)]
         flags: input::Flags,
     },
+    /// Prints the names in one column of a file of labels.
+    #[command(hide = true)]
+    ReadColumn { labels: PathBuf, column: String },
     /// Writes a 1 and a row for each photo that a frontend would take, and a 0 for each other.
     #[command(hide = true)]
     ReadPhotos {
@@ -78,6 +81,9 @@ pub enum Step {
         #[arg(long, value_parser = from_json::<InputSpec>)]
         input: InputSpec,
     },
+    /// For the Python client: fails if the photo on stdin is damaged, or could be.
+    #[command(hide = true)]
+    CheckPhoto,
     /// Prints why the kernels do not run each bundle's model, and the times of all if they run any.
     #[command(hide = true)]
     TimeBundles { milliseconds: u64, bundles: Vec<PathBuf> },
@@ -106,6 +112,19 @@ fn read_photo(path: &Path, input: &InputSpec) -> Result<Option<Vec<u8>>> {
             bail!("cannot read `{}`: {error}", path.display())
         }
         row => Ok(row.ok().map(Vec::from)),
+    }
+}
+
+/// A file of another format, or with too many pixels, is left to whoever can read it.
+fn check_photo(file: &[u8]) -> Result<()> {
+    // All of the file is read, for as few pixels as can be.
+    let input: InputSpec = serde_json::from_value(json!({
+        "name": "", "datatype": "UINT8", "shape": [3, 16, 16], "layout": "CHW",
+        "mean": [0], "std": [1], "reduce_to": 16, "heif_colours": "planes",
+    }))?;
+    match Photo::open(file, &input).and_then(Photo::decode) {
+        Ok(_) | Err(PhotoError::UnknownFormat | PhotoError::TooLarge { .. }) => Ok(()),
+        Err(error) => Err(error.into()),
     }
 }
 
@@ -146,9 +165,16 @@ impl Step {
                 serde_json::to_writer(&mut out, &(found, notes))?;
             }
             Self::ReadLabels { model, classes, labels, flags } => {
-                let names =
-                    labels::choose(labels.as_deref(), &flags.config(&model)?.labels, classes)?;
+                let names = labels::choose(
+                    labels.as_deref(),
+                    None,
+                    &flags.config(&model)?.labels,
+                    classes,
+                )?;
                 write!(out, "{}", json!(names))?;
+            }
+            Self::ReadColumn { labels, column } => {
+                serde_json::to_writer(&mut out, &labels::read_all(&labels, Some(&column))?)?;
             }
             Self::ReadPhotos { files, input } => {
                 input.validate().map_err(|problem| anyhow!(problem))?;
@@ -157,6 +183,11 @@ impl Step {
                     out.write_all(&[row.is_some().into()])?;
                     out.write_all(&row.unwrap_or_default())?;
                 }
+            }
+            Self::CheckPhoto => {
+                let mut file = Vec::new();
+                io::stdin().read_to_end(&mut file)?;
+                check_photo(&file)?;
             }
             Self::TimeBundles { milliseconds, bundles } => {
                 write!(out, "{}", time_bundles(&bundles, Duration::from_millis(milliseconds))?)?;

@@ -8,31 +8,55 @@ use super::table::{self, SEPARATORS};
 const SIGNS: [&str; 11] = ["->", "=>", ":", ",", ";", "\t", "=", "|", ". ", ") ", " - "];
 const QUOTES: [char; 2] = ['"', '\''];
 
-/// Beside those that head a table's names.
-const HEADINGS: [&str; 4] = ["category", "categories", "keyword", "keywords"];
+/// Beside the words that head a table's names, these begin or end a list in a spreadsheet.
+const AROUND_A_LIST: &[&str] =
+    &["category", "categories", "keyword", "keywords", "total", "grandtotal", "sum", "count"];
 
 type Split = fn(&str) -> Option<Entry>;
 
-pub fn read(text: &str, is_csv: bool, classes: usize) -> Result<Vec<String>> {
-    let mut lines = Vec::from_iter(text.lines().map(str::trim));
+/// A blank line holds a class's place only if the count needs it to.
+fn filled(text: &str, classes: Option<usize>) -> Vec<&str> {
+    let mut lines = Vec::from_iter(text.trim().lines().map(str::trim));
+    if Some(lines.len()) != classes {
+        lines.retain(|line| !line.is_empty());
+    }
+    lines
+}
+
+/// Each line is a name, whatever it looks like.
+pub fn whole(text: &str, classes: Option<usize>) -> Vec<String> {
+    unquoted(filled(text, classes).into_iter().map(String::from).collect())
+}
+
+pub fn read(text: &str, is_csv: bool, classes: Option<usize>) -> Result<Vec<String>> {
+    let mut lines = filled(text, classes);
     if let Some(line) = lines.iter().find(|line| opens_a_literal(line)) {
         bail!("the line {line:?} is source code, and the file holds more than its list");
     }
-    // A blank line holds a class's place only if the count needs it to.
-    if lines.len() != classes {
-        lines.retain(|line| !line.is_empty());
-    }
-    if lines.len() != classes {
+    // A spreadsheet's empty rows keep their separators.
+    if Some(lines.len()) != classes {
         lines.retain(|line| !line.trim_matches(SEPARATORS).is_empty());
     }
-    if (is_csv || lines.len() == classes + 1)
-        && lines.first().is_some_and(|it| table::heads_names(it))
-    {
-        lines.remove(0);
+    let has_spare_line = |lines: &[&str]| classes.is_some_and(|it| lines.len() == it + 1);
+    match lines.first() {
+        Some(first) if table::heads_names(first) && (is_csv || has_spare_line(&lines)) => {
+            lines.remove(0);
+        }
+        // Nothing tells a heading from the first of a spreadsheet's cells, if no count does.
+        Some(first) if table::heads_names(first) || is_csv && classes.is_none() => {
+            bail!("{first:?} could be a heading or a label");
+        }
+        _ => {}
     }
-    ensure_no_table(&lines, has_more_columns)?;
+    let is_comment =
+        |line: &&&str| line.len() > 2 && (line.starts_with('#') || line.starts_with("//"));
+    if let Some(line) = lines.iter().find(is_comment)
+        && !lines.iter().all(|it| it.starts_with('#'))
+    {
+        bail!("{line:?} could be a comment or a label");
+    }
     let yaml_items = lines.iter().map(|line| line.strip_prefix("- ")).collect::<Option<_>>();
-    let mut lines = yaml_items.unwrap_or(lines);
+    let mut lines: Vec<&str> = yaml_items.unwrap_or(lines);
     // A spreadsheet or a piece of source code ends each line alike, but perhaps for the last.
     if lines.len() > 1 && lines.iter().rev().skip(1).all(|line| line.ends_with([',', ';'])) {
         lines.iter_mut().for_each(|line| *line = line.trim_end_matches([',', ';']));
@@ -40,74 +64,91 @@ pub fn read(text: &str, is_csv: bool, classes: usize) -> Result<Vec<String>> {
     if lines.len() > 1 && lines.iter().all(|line| line.starts_with([',', ';'])) {
         lines.iter_mut().for_each(|line| *line = line.trim_start_matches([',', ';']));
     }
-    let names = match numbered(&lines, classes)? {
-        Some(names) => names,
-        None if hides_another_order(&lines) => return Err(in_doubt(&lines)),
-        None => {
-            ensure_no_table(&lines, has_two_columns)?;
-            lines.iter().map(|&line| line.into()).collect()
-        }
+    let numbered = numbered(&lines, has_spare_line(&lines))?;
+    let is_numbered = numbered.is_some();
+    let names =
+        without_ids(numbered.unwrap_or_else(|| lines.iter().map(|&it| it.into()).collect()));
+    ensure_one_column(&names, is_numbered)?;
+    Ok(unquoted(names))
+}
+
+/// Fails if what is left of the lines, once their numbers and ids are off, may be more than names.
+fn ensure_one_column(names: &[String], is_numbered: bool) -> Result<()> {
+    let Some(last) = names.last().filter(|_| names.len() > 1) else { return Ok(()) };
+    let in_most = |has: &dyn Fn(&str) -> bool| {
+        2 * names.iter().filter(|it| has(it.trim_matches(QUOTES))).count() > names.len()
     };
-    let is_row = |name: &&String| {
-        let is_one_cell = name.starts_with('"') && name.ends_with('"') && !name.contains("\",");
-        let after_id = name.split_once(SEPARATORS).filter(|it| order::is_wordnet_id(it.0));
-        !is_one_cell && table::has_cells(after_id.map_or(name, |it| it.1))
-    };
+    let is_one_cell = |it: &str| it.starts_with('"') && it.ends_with('"') && !it.contains("\",");
     ensure!(
-        2 * names.iter().filter(is_row).count() <= names.len(),
+        2 * names.iter().filter(|it| !is_one_cell(it) && table::has_cells(it)).count()
+            <= names.len(),
         "it is a table whose rows do not all have the same number of columns"
     );
-    Ok(names)
+    // `rating:safe` is one name, unless a number stood before it.
+    let most_colons = usize::from(!is_numbered);
+    let has_columns = |name: &str| {
+        name.contains("  ")
+            || name.replace(": ", " ").matches(':').count() > most_colons
+            || name.matches(": ").count() > 1
+    };
+    ensure!(
+        !in_most(&has_columns),
+        "it is a table with only colons or spaces between its columns, as in {last:?}"
+    );
+    // Where only their numbers tell names apart, as in `Class 1`, those are no column.
+    let words = |name: &str| name.replace(|it: char| it.is_ascii_digit(), "");
+    let need_numbers = names.iter().all(|it| words(it) == words(last));
+    // A numbered line may end in one more, as `0 Boeing 747` does.
+    let has_spare_number = |name: &str| {
+        let words = Vec::from_iter(name.split([' ', ':', '=']).filter(|it| !it.is_empty()));
+        let is_year = |word: &str| (1900..2100).contains(&order::number(word).unwrap_or(0));
+        let is_key =
+            |word: &&&str| table::is_quantity(word) && !is_year(word) || order::is_id(word);
+        let [first, last] = [
+            words.iter().take_while(is_key).count(),
+            words.iter().rev().take_while(is_key).count(),
+        ];
+        words.len() > 1 && (first > 0 || last > is_numbered.into())
+    };
+    let bare = Vec::from_iter(names.iter().map(|it| it.trim_matches(QUOTES)));
+    let hides_order = order::hides_another_order(&bare) && !(is_numbered && need_numbers);
+    if hides_order {
+        return Err(in_doubt(last));
+    }
+    ensure!(
+        need_numbers || !bare.iter().all(|it| has_spare_number(it)),
+        "it could be a table with only colons or spaces between its columns, since {}",
+        in_doubt(last)
+    );
+    Ok(())
+}
+
+/// If every name follows an id.
+pub fn without_ids(names: Vec<String>) -> Vec<String> {
+    let after_ids = names.iter().map(|name| {
+        let (id, name) = name.split_once([' ', '\t', ':', ','])?;
+        order::is_id(id).then(|| name.trim().to_owned())
+    });
+    after_ids.collect::<Option<_>>().unwrap_or(names)
 }
 
 /// For a list of any length, where no count shows a line that is not one name.
 pub fn ensure_only_names(names: &[String]) -> Result<()> {
+    let is_capital = |name: &String| name.starts_with(char::is_uppercase);
     for (place, name) in names.iter().enumerate() {
         // A title may stand above the heading.
-        let heads = place < 2 && (table::heads_names(name) || table::is_one_of(name, &HEADINGS));
+        let is_outer = place < 2 || place + 1 == names.len();
+        let is_word = table::heads_names(name) || table::is_one_of(name, AROUND_A_LIST);
+        let stands_out =
+            place == 0 && names.len() > 2 && is_capital(name) && !names[1..].iter().any(is_capital);
+        ensure!(
+            !(is_outer && is_word || stands_out || name.ends_with(':')),
+            "{name:?} could be a heading, a total or a label"
+        );
         let is_marked = ["# ", "* ", "• "].iter().any(|it| name.starts_with(it));
-        ensure!(!heads && !name.ends_with(':'), "{name:?} could be a heading or a label");
         ensure!(!is_marked, "{name:?} begins as a comment or a bullet does");
         ensure!(names.len() > 1 || !name.contains(','), "{name:?} could be one label or several");
     }
-    Ok(())
-}
-
-/// Whether a line has more columns than a number and a name, though no table's separator. Names have
-/// spaces and colons too, so it takes three cells, or two numbers or ids at its ends.
-fn has_more_columns(line: &str) -> bool {
-    let words = Vec::from_iter(line.split_whitespace());
-    let words = match words[..] {
-        [_, id, ..] if order::is_wordnet_id(id) => &words[1..],
-        _ => &words,
-    };
-    let is_key = |word: &&&str| table::is_quantity(word) || order::is_wordnet_id(word);
-    let keys =
-        words.iter().take_while(is_key).count() + words.iter().rev().take_while(is_key).count();
-    words.len() > 2 && keys > 1 || cells(line).iter().any(|it| it.len() > 2)
-}
-
-/// Whether a line that has no class's number still has a second column. `rating:safe` is one name.
-fn has_two_columns(line: &str) -> bool {
-    let [padded, by_colons @ ..] = cells(line);
-    padded.len() > 1
-        || by_colons.iter().any(|it| it.len() > 1 && it.iter().any(|it| table::is_quantity(it)))
-}
-
-/// A line's cells, but for a WordNet id: between paddings, between colons, and between colons and spaces.
-fn cells(line: &str) -> [Vec<String>; 3] {
-    let is_cell = |it: &&str| it.contains(char::is_alphanumeric) && !order::is_wordnet_id(it);
-    [(line, "  "), (&line.replace(": ", " "), ":"), (line, ": ")].map(|(line, separator)| {
-        line.split(separator).map(str::trim).filter(is_cell).map(String::from).collect()
-    })
-}
-
-fn ensure_no_table(lines: &[&str], is_row: fn(&str) -> bool) -> Result<()> {
-    ensure!(
-        lines.len() < 2 || 2 * lines.iter().filter(|it| is_row(it)).count() <= lines.len(),
-        "it is a table with only colons or spaces between its columns, as in {:?}",
-        lines[lines.len() - 1]
-    );
     Ok(())
 }
 
@@ -123,7 +164,7 @@ fn opens_a_literal(line: &str) -> bool {
 }
 
 /// `None` if the lines have no numbers. A name may itself begin with one.
-fn numbered(lines: &[&str], classes: usize) -> Result<Option<Vec<String>>> {
+fn numbered(lines: &[&str], has_heading: bool) -> Result<Option<Vec<String>>> {
     fn entry<'a>(number: &'a str, name: &str) -> Option<Entry<'a>> {
         let number = number.trim().trim_matches(QUOTES);
         order::number(number).map(|_| (number, name.trim().into()))
@@ -138,8 +179,6 @@ fn numbered(lines: &[&str], classes: usize) -> Result<Option<Vec<String>>> {
         line.split_once(char::is_whitespace).and_then(|it| entry(it.0, it.1))
     }
 
-    // One line too many is a heading.
-    let has_heading = lines.len() == classes + 1;
     let keys = if has_heading { Numbers::Column } else { Numbers::Keys };
     // The last of each is the highest first number. `1 star` is a name, and `0 cat` is not.
     let ways: [(Split, _, _); 3] =
@@ -158,34 +197,15 @@ fn numbered(lines: &[&str], classes: usize) -> Result<Option<Vec<String>>> {
         // In `Grade - 0` and `Grade - 1`, only the numbers tell the classes apart.
         let are_alike = entries.len() > 1 && entries.iter().all(|entry| entry.1 == entries[0].1);
         if has_two || are_alike || first > Some(highest_first) {
-            return Err(in_doubt(lines));
+            return Err(in_doubt(lines[lines.len() - 1]));
         }
         return order::arrange(entries, numbers).map(Some);
     }
     Ok(None)
 }
 
-/// Whether the first or the last digits in each line number the classes, and not in the lines' order.
-fn hides_another_order(lines: &[&str]) -> bool {
-    let runs = Vec::from_iter(lines.iter().map(|line| {
-        // A number that has a line to itself can only be a name.
-        let is_part = |run: &&str| !run.is_empty() && *run != line.trim_matches(QUOTES);
-        Vec::from_iter(line.split(|it: char| !it.is_ascii_digit()).filter(is_part))
-    }));
-    [<[&str]>::first, <[&str]>::last].into_iter().any(|pick| {
-        let picked = runs.iter().map(|it| pick(it).copied()).collect::<Option<Vec<_>>>();
-        picked.is_some_and(|runs| {
-            !runs.is_sorted_by_key(|run| order::number(run))
-                && order::check_numbering(runs.into_iter()).is_ok()
-        })
-    })
-}
-
-fn in_doubt(lines: &[&str]) -> anyhow::Error {
-    anyhow!(
-        "a number in a line such as {:?} could be the class's, another column, or a part of its name",
-        lines[lines.len() - 1]
-    )
+fn in_doubt(line: &str) -> anyhow::Error {
+    anyhow!("a number in {line:?} could be the class's, another column, or a part of its name")
 }
 
 /// Quotes are a part of a name, unless every name has them or a spreadsheet had to add them.

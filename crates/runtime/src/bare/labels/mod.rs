@@ -1,7 +1,7 @@
 //! The names of a model's classes, from a file as people save one or from its configuration.
 //!
 //! Each format has a parser that keeps the order and spelling of its entries. Only [`order`] moves
-//! an entry.
+//! an entry. A text is taken only if it has one reading, or if `--labels-column` says which to take.
 
 mod lines;
 mod order;
@@ -16,8 +16,8 @@ use anyhow::{Context, Result, anyhow, ensure};
 use self::tree::Keys;
 pub use self::tree::Tree;
 
-/// No file has so many classes, so no line is kept or dropped for the count's sake.
-const ANY_NUMBER: usize = u32::MAX as usize;
+/// The value of `--labels-column` under which each whole line is a name.
+const WHOLE_LINE: &str = "line";
 
 /// The names that came with a model, and where they stand, in words.
 pub type Listed = (String, Tree);
@@ -25,6 +25,7 @@ pub type Listed = (String, Tree);
 /// The labels in `file`, or else those that came with the model, which must agree.
 pub fn choose(
     file: Option<&Path>,
+    column: Option<&str>,
     listed: &[Listed],
     classes: usize,
 ) -> Result<Option<Vec<String>>> {
@@ -33,7 +34,8 @@ pub fn choose(
         Ok(names)
     };
     if let Some(file) = file {
-        return read(file, classes).and_then(counted).map(Some).map_err(|it| unusable(file, it));
+        let names = read(file, column, Some(classes)).and_then(counted);
+        return names.map(Some).map_err(|it| unusable(file, it));
     }
     let mut chosen = None;
     for (place, tree) in listed {
@@ -53,24 +55,30 @@ pub fn choose(
 }
 
 /// However many there are, for a model that takes any labels.
-pub fn read_all(file: &Path) -> Result<Vec<String>> {
-    read(file, ANY_NUMBER).map_err(|it| unusable(file, it))
+pub fn read_all(file: &Path, column: Option<&str>) -> Result<Vec<String>> {
+    read(file, column, None).map_err(|it| unusable(file, it))
 }
 
 fn unusable(file: &Path, problem: anyhow::Error) -> anyhow::Error {
     anyhow!(
         "cannot use the labels in `{}`: {problem:#}\n\
-         hint: save one name a line as UTF-8, in the order of the model's scores, or give \
-         a table's column the heading `name`. Names in a JSON list are taken just as they are",
+         hint: pass `--labels-column` with the heading or the number of the column of names, or \
+         with `{WHOLE_LINE}` if each whole line is a name. Or save the names as a JSON list in \
+         UTF-8, in the order of the model's scores",
         file.display()
     )
 }
 
-fn read(file: &Path, classes: usize) -> Result<Vec<String>> {
+/// `classes` is `None` for a model that takes any labels.
+fn read(file: &Path, column: Option<&str>, classes: Option<usize>) -> Result<Vec<String>> {
     let text = super::read_text(file)?.replace("\r\n", "\n").replace('\r', "\n");
     let kind = file.extension().unwrap_or_default().to_ascii_lowercase();
-    if kind == "yaml" || kind == "yml" {
-        return Tree::yaml(&text)?.names(None);
+    let is_csv = kind == "csv" || kind == "tsv";
+    match column {
+        Some(WHOLE_LINE) => return Ok(lines::whole(&text, classes)),
+        Some(column) => return table::read_column(&text, column),
+        None if kind == "yaml" || kind == "yml" => return Tree::yaml(&text)?.names(None),
+        None => {}
     }
     let whole = text.trim();
     let assigned = |sign| {
@@ -85,17 +93,38 @@ fn read(file: &Path, classes: usize) -> Result<Vec<String>> {
     {
         return literal.context("it is neither JSON nor a Python list or dict")?.names(None);
     }
-    let is_csv = kind == "csv" || kind == "tsv";
-    let names = lines::unquoted(match table::read(&text, is_csv)? {
-        Some(names) => names,
+    let names = match table::read(&text, is_csv)? {
+        Some(names) => lines::without_ids(lines::unquoted(names)),
         None => lines::read(whole, is_csv, classes)?,
-    });
-    if classes == ANY_NUMBER {
+    };
+    if let [first, _, ..] = &names[..] {
+        ensure!(names.iter().any(|it| it != first), "it would call every class {first:?}");
+    }
+    if classes.is_none() {
         lines::ensure_only_names(&names)?;
     }
-    let without_ids = names.iter().map(|name| {
-        let (id, name) = name.split_once([' ', '\t', ':', ','])?;
-        order::is_wordnet_id(id).then(|| name.trim().to_owned())
-    });
-    Ok(without_ids.collect::<Option<_>>().unwrap_or(names))
+    Ok(names)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_heading_or_a_total_does_not_become_a_label_where_no_count_shows_it() {
+        let folder = tempfile::tempdir().unwrap();
+        let read = |name, text, column| {
+            let file = folder.path().join(name);
+            std::fs::write(&file, text).unwrap();
+            read_all(&file, column).ok().map(|it| it.join(" "))
+        };
+        let both = Some("cat dog".to_owned());
+        assert_eq!(read("a.txt", "cat\ndog", None), both);
+        assert_eq!(read("a.csv", "name\ncat\ndog", None), both);
+        assert_eq!(read("a.csv", "animals\ncat\ndog", None), None);
+        assert_eq!(read("a.csv", "animals\ncat\ndog", Some("animals")), both);
+        assert_eq!(read("a.csv", "cat\ndog", Some("line")), both);
+        assert_eq!(read("a.txt", "Animals\ncat\ndog", None), None);
+        assert_eq!(read("a.csv", "name,photos\ncat,40\ndog,90\nTotal,130", None), None);
+    }
 }

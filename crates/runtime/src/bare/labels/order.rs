@@ -16,12 +16,34 @@ pub enum Numbers {
     Column,
 }
 
+/// A whole number. pandas spells one as `2.0` once its column has had a gap.
 pub fn number(text: &str) -> Option<usize> {
-    text.parse().ok().filter(|_| !text.starts_with('+'))
+    let value: f64 = text.parse().ok().filter(|_| text.starts_with(char::is_numeric))?;
+    (value.fract() == 0.0).then_some(value as usize)
 }
 
-pub fn is_wordnet_id(text: &str) -> bool {
-    text.strip_prefix('n').is_some_and(|id| id.len() == 8 && number(id).is_some())
+/// Whether it is an id of WordNet's, as in ImageNet, or of Freebase's, as in Open Images.
+pub fn is_id(text: &str) -> bool {
+    let is_digits = |id: &str| id.len() == 8 && id.bytes().all(|it| it.is_ascii_digit());
+    let is_code = |id: &str| id.bytes().all(|it| it.is_ascii_alphanumeric() || it == b'_');
+    let freebase = ["/m/", "/g/"].iter().find_map(|it| text.strip_prefix(it));
+    text.strip_prefix('n').is_some_and(is_digits)
+        || freebase.is_some_and(|id| id.starts_with(char::is_numeric) && is_code(id))
+}
+
+/// Whether the first or the last digits in each text number the classes, and not in this order.
+pub fn hides_another_order(texts: &[&str]) -> bool {
+    let runs = Vec::from_iter(texts.iter().map(|text| {
+        // A number that stands alone is no part of anything.
+        let is_part = |run: &&str| !run.is_empty() && run != text;
+        Vec::from_iter(text.split(|it: char| !it.is_ascii_digit()).filter(is_part))
+    }));
+    [<[&str]>::first, <[&str]>::last].into_iter().any(|pick| {
+        let picked = runs.iter().map(|it| pick(it).copied()).collect::<Option<Vec<_>>>();
+        picked.is_some_and(|runs| {
+            !runs.is_sorted_by_key(|run| number(run)) && check_numbering(runs.into_iter()).is_ok()
+        })
+    })
 }
 
 /// Fails unless they count from 0 or from 1, in any order, with no gap and no repeat.

@@ -150,7 +150,7 @@ impl Tree {
             Self::Text(name) => return Ok(name),
             Self::List(items) => match &items[..] {
                 // Keras gives each class its WordNet id and then its name.
-                [Self::Text(id), Self::Text(name)] if order::is_wordnet_id(id) => return Ok(name),
+                [Self::Text(id), Self::Text(name)] if order::is_id(id) => return Ok(name),
                 _ => "a list",
             },
             Self::Map(_) => "a map",
