@@ -17,7 +17,7 @@ import numpy as np
 from .connection import Response
 from .messages import failure, microseconds, post
 from .outcomes import Album, BadRequest, Classified, Embedded, Failure, Results
-from .shrinking import Advice
+from .shrinking import ORIENTATION, Advice, upright
 
 if TYPE_CHECKING:
     from PIL.Image import Image
@@ -25,7 +25,6 @@ if TYPE_CHECKING:
 Photo: TypeAlias = Union[str, os.PathLike[str], bytes, bytearray, memoryview, "Image"]
 Photos: TypeAlias = list[Any] | tuple[Photo, ...]
 
-ORIENTATION = 0x112
 # A frontend takes a little more by default. Compressing is slow, so it is only to get under this.
 USUAL_MOST_BYTES = (16 << 20) - 1024
 MOST_WEBP_SIDE = 16_383
@@ -50,7 +49,9 @@ def file_of(photo: Photo, advice: Advice | None = None) -> bytes:
     if not hasattr(photo, "getexif"):
         raise BadRequest("bad_input", "pass a photo's path, its file's bytes, or a PIL image")
     with _reading[id(photo) % len(_reading)]:
-        return (advice.jpeg_of(photo) if advice else None) or _unread_jpeg(photo) or _encoded(photo)
+        if not (file := _unread_jpeg(photo)):
+            return (advice.jpeg_of(photo) if advice else None) or _encoded(photo)
+    return file_of(file, advice)
 
 
 def _unread_jpeg(image: "Image") -> bytes | None:
@@ -74,12 +75,11 @@ def _unread_jpeg(image: "Image") -> bytes | None:
 
 def _encoded(image: "Image") -> bytes:
     """Its very pixels, in the quickest form that is small enough."""
-    from PIL import ImageOps, features
+    from PIL import features
 
     if image.mode.startswith(("I", "F")):
         raise BadRequest("bad_input", f"the image's mode is {image.mode}; scale it to 8 bits")
-    if image.getexif().get(ORIENTATION, 1) != 1:
-        image = ImageOps.exif_transpose(image)
+    image = upright(image)
     if image.mode not in ("L", "RGB"):
         image = image.convert("RGB")
     if (image.width * len(image.mode) + 1) * image.height <= 0.99 * USUAL_MOST_BYTES:

@@ -71,12 +71,6 @@ class Proxy:
         self._stop()
         self._socket = f"tailcut-{secrets.token_hex(16)}"
         command = [program(), "proxy", *self._flags, f"--http=unix:@{self._socket}"]
-        # Settings in the environment are meant for nodes, but for those of the log.
-        environment = {"TAILCUT_LOG": "error"} | {
-            name: value
-            for name, value in os.environ.items()
-            if not name.startswith("TAILCUT_") or name.startswith("TAILCUT_LOG")
-        }
         with open(os.memfd_create("authorities"), "w") as authorities:
             if self._authorities:
                 print(self._authorities, file=authorities, flush=True)
@@ -85,7 +79,7 @@ class Proxy:
                 [*command, "--until-stdin-ends"],
                 stdin=subprocess.PIPE,
                 stdout=subprocess.PIPE,
-                env=environment,
+                env=environment(),
                 pass_fds=[authorities.fileno()],
                 # So that a Ctrl-C is for the caller to handle.
                 start_new_session=True,
@@ -99,6 +93,15 @@ class Proxy:
         if process:
             with process:
                 process.kill()
+
+
+def environment() -> dict[str, str]:
+    """For a child. Settings in ours are meant for nodes, but for those of the log."""
+    return {"TAILCUT_LOG": "error"} | {
+        name: value
+        for name, value in os.environ.items()
+        if not name.startswith("TAILCUT_") or name.startswith("TAILCUT_LOG")
+    }
 
 
 def program() -> str:
