@@ -15,6 +15,7 @@ from fleets import TAILCUT
 from open_bugs import final_check, open_bug
 from tailcut.train import Unusable
 from tailcut.train.balance import Classes
+from tailcut.train.cost import Stopwatch
 from tailcut.train.derived import Derived, learning
 from tailcut.train.forms import Form
 from tailcut.train.images import Images
@@ -268,3 +269,27 @@ def test_a_bare_taggers_logits_are_rebuilt_with_their_tags(photos, tmp_path, how
     pixels, _ = Images(photos, model.image_shape).read(np.arange(120))
     assert (model.run(pixels) > 0).any(1).mean() > 0.5
     assert json.loads(measured)["agreement"] > 0.7
+
+
+@pytest.mark.parametrize(("minutes", "is_quicker"), [(0.01, False), (15, True)])
+def test_a_resumed_run_takes_up_its_checkpoint_whatever_its_stopwatch_says(
+    photos,  # noqa: F811
+    tmp_path,
+    monkeypatch,
+    capfd,
+    minutes,
+    is_quicker,
+):
+    def interrupted(job, lesson, name, seconds, learn=learning.learn):
+        learn(job, lesson, name, seconds)
+        raise KeyboardInterrupt
+
+    model = export(tmp_path, Mobile())
+    with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+        patch.setattr(learning, "learn", interrupted)
+        build(model, photos, steps=2, quantise=False)
+    if is_quicker:
+        monkeypatch.setattr(Stopwatch, "of_sizes", lambda *given, **_: [0.01] * len(given[3]))
+    build(model, photos, steps=2, quantise=False, minutes=minutes)
+    assert "resuming from step" in capfd.readouterr().err
+    assert not list((tmp_path / "bundle").glob("*.pt"))

@@ -101,7 +101,8 @@ def test_another_runs_checkpoint_is_kept(photos, model, tmp_path, monkeypatch):
 def test_train_and_eval_each_keep_to_their_part(photos, tmp_path, parts):
     for part, colour in zip(parts, ["blue", "green"], strict=True):
         shutil.copytree(photos / colour, tmp_path / part)
-    assert len(Images(tmp_path, (3, 8, 8))) == evaluate(DEMO_BUNDLE, tmp_path)["images"] == 100
+    images = Images(tmp_path, (3, 8, 8))
+    assert len(images) - len(images.unseen) == evaluate(DEMO_BUNDLE, tmp_path)["images"] == 100
 
 
 def test_folders_name_the_classes_only_if_the_model_bears_out_each(photos, model, tmp_path):

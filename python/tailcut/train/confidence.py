@@ -21,9 +21,11 @@ def calibrate(gap: np.ndarray, agrees: np.ndarray) -> Curve:
         curvature = (x.T * chance * (1 - chance)) @ x + PRIOR * np.eye(4)
         coefficients += np.linalg.solve(curvature, slope)
     # Nothing is known of gaps that never came.
-    seen = GAPS.clip(gap.min(), gap.max())
-    chances = _sigmoid(_features(seen) @ coefficients)
-    chances = chances.clip(max=min(0.9999, 1 - 0.5 / len(y)))
+    chances = _sigmoid(_features(GAPS.clip(gap.min(), gap.max())) @ coefficients)
+    # Wider gaps agree more often, so only those up to the next point can vouch for one. Photos that
+    # the model has learned by heart may have no narrow gap at all.
+    witnesses = (gap.reshape(-1, 1) <= np.append(GAPS[1:], np.inf)).sum(0)
+    chances = np.minimum(chances, 1 - 0.5 / (1 + witnesses)).clip(max=0.9999)
     return list(zip(GAPS.tolist(), chances.round(4).tolist(), strict=True))
 
 

@@ -21,7 +21,9 @@ DRAFTS = ".tailcut-drafts"
 LOCK = "lock"
 ADOPTED = "checkpoints"
 """Lists those that this run began or resumed. Any other is another run's work."""
-CHECKPOINTS = ("checkpoint.pt", "stem.pt", "tuning.pt", "stem-tuning.pt")
+FROM_SCRATCH = "checkpoint.pt"
+OF_OWN_WEIGHTS = ("stem.pt", "tuning.pt", "stem-tuning.pt")
+CHECKPOINTS = (FROM_SCRATCH, *OF_OWN_WEIGHTS)
 CHECKPOINT_KEYS = (b"plan", b"spent", b"batches", b"learner", b"settings", b"preprocessing")
 """Every release has saved these."""
 

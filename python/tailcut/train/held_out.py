@@ -12,13 +12,14 @@ from numpy.typing import ArrayLike
 from .balance import RARE, Classes
 from .errors import Unusable
 from .forms import Form
-from .images import Images
+from .images import FEWEST_IMAGES, UNLABELLED, Images
 from .model import Model
 
-FEWEST_IMAGES = 50
 MOST_IMAGES = 5000
 MOST_BYTES = 1 << 28
 ENOUGH_TO_CALIBRATE = 1000
+
+ALL_RIGHT = 0.99
 
 ENOUGH_OF_A_RARE_CLASS = 40
 MOST_SEARCHED = 50_000
@@ -26,14 +27,18 @@ MOST_SEARCHED = 50_000
 
 def split(images: Images) -> tuple[np.ndarray, np.ndarray]:
     """The indices to hold out and those to train on. They are the same in every run."""
-    if len(images) < FEWEST_IMAGES:
+    if (usable := len(images) - len(images.unseen)) < FEWEST_IMAGES:
         raise Unusable(
-            f"`{images.folder}` holds {len(images)} images, and training needs {FEWEST_IMAGES}",
+            f"`{images.folder}` holds {usable} images, and training needs {FEWEST_IMAGES}",
             "pass a folder of photos like those you serve, ideally 4,000 or more",
         )
     count = max(len(images) // 10, min(len(images) // 4, ENOUGH_TO_CALIBRATE), 20)
-    count = min(count, MOST_IMAGES, MOST_BYTES // np.prod(images.shape))
+    most = min(MOST_IMAGES, MOST_BYTES // np.prod(images.shape))
     order = np.random.default_rng(0).permutation(len(images))
+    # A model is far surer of the photos that it was trained on than of any traffic.
+    if (is_unseen := np.isin(order, images.unseen)).any():
+        return order[is_unseen][: min(max(count, ENOUGH_TO_CALIBRATE), most)], order[~is_unseen]
+    count = min(count, most)
     return order[:count], order[count:]
 
 
@@ -103,7 +108,7 @@ class Sample:
         has_classes = images.labels is not None and not model.form.is_tags
         if has_classes and images.labels.max() < model.classes:
             truth = images.labels[found]
-            if (truth == self.labels).mean() > 0.5:
+            if UNLABELLED not in truth and (truth == self.labels).mean() > 0.5:
                 self.truth = truth
 
     def __len__(self) -> int:
@@ -135,6 +140,10 @@ class Sample:
         given = np.bincount(self.labels, minlength=self.exact.shape[1]) / len(self)
         chance = given[self.truth].mean()
         return bool((self.truth == self.labels).mean() - chance > (1 - chance) / 2)
+
+    def seems_learned(self) -> bool:
+        """Whether the model is right as often as it would be on its own training set."""
+        return (self.top1(self.labels) or 0) >= ALL_RIGHT
 
     def top1(self, labels: np.ndarray, images: np.ndarray | slice = slice(None)) -> float | None:
         return None if self.truth is None else float((labels == self.truth[images]).mean())

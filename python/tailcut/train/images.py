@@ -18,6 +18,8 @@ from .errors import Unusable
 from .executable import read_photos
 
 SUFFIXES = (".jpg", ".jpeg", ".png", ".webp", ".gif", ".heic", ".heif", ".avif")
+FEWEST_IMAGES = 50
+UNLABELLED = -1
 FILES_AT_ONCE = 64
 CACHE_BYTES = 1 << 30
 """Decoded images are kept up to this size. The rest are read from disk each time."""
@@ -43,6 +45,8 @@ class Images:
         self.class_names: list[str] | None = None
         """The folders' names, for as long as their alphabetical order is taken for the classes'."""
         self.unreadable: set[Path] = set()
+        self.unseen = np.arange(0)
+        """The last indices, if they are a part of the data set that the model did not learn from."""
         self._sources = self._open_idx() if any(folder.glob("*idx3-ubyte*")) else self._list_files()
         cached = min(len(self), CACHE_BYTES // int(np.prod(shape)))
         self._cache = shared((cached, *shape), np.uint8)
@@ -73,30 +77,33 @@ class Images:
         return pixels
 
     def _list_files(self) -> list[Path]:
-        root = _training_part(self.folder)
-        files = sorted(
-            Path(parent, name)
-            for parent, _, names in os.walk(root, followlinks=True)
-            for name in names
-            if name.lower().endswith(SUFFIXES) and not name.startswith(".")
-        )
+        root, unseen_root = _parts(self.folder)
+        files = _photos_in(root)
         places = [file.relative_to(root).parts for file in files]
         if files and all(len(place) > 1 for place in places):
-            names, self.labels = np.unique([place[0] for place in places], return_inverse=True)
-            self.class_names = names.tolist()
+            self.class_names = sorted({place[0] for place in places})
+        if unseen_root and len(unseen := _photos_in(unseen_root)) >= FEWEST_IMAGES:
+            self.unseen = len(files) + np.arange(len(unseen))
+            files += unseen
+            places += [file.relative_to(unseen_root).parts for file in unseen]
+        if self.class_names:
+            classes = {name: number for number, name in enumerate(self.class_names)}
+            self.labels = np.array([classes.get(place[0], UNLABELLED) for place in places])
         return files
 
     def match_folders(self, labels: Sequence[str]) -> None:
         """If every folder is named after one of the model's labels, that is its class."""
         if self.class_names and set(self.class_names) <= set(labels):
-            self.labels = np.array([labels.index(name) for name in self.class_names])[self.labels]
+            classes = np.array([labels.index(name) for name in self.class_names])
+            self.labels = np.where(self.labels == UNLABELLED, UNLABELLED, classes[self.labels])
             self.class_names = None
 
     def fingerprint(self) -> str:
-        """Changes when images are added, removed or renamed."""
+        """Changes when images to learn from are added, removed or renamed."""
         if isinstance(self._sources, np.ndarray):
             return hashlib.sha256(self._sources).hexdigest()
-        names = (os.fsencode(file.relative_to(self.folder)) for file in self._sources)
+        learned = self._sources[: len(self) - len(self.unseen)]
+        names = (os.fsencode(file.relative_to(self.folder)) for file in learned)
         return hashlib.sha256(b"\0".join(names)).hexdigest()
 
     def read(self, indices: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
@@ -137,13 +144,25 @@ class Images:
             return list(read_photos(files, self.shape, self._spec))
 
 
-def _training_part(folder: Path) -> Path:
-    """A data set that is already split keeps its test images for `tailcut eval`."""
+def _photos_in(root: Path) -> list[Path]:
+    return sorted(
+        Path(parent, name)
+        for parent, _, names in os.walk(root, followlinks=True)
+        for name in names
+        if name.lower().endswith(SUFFIXES) and not name.startswith(".")
+    )
+
+
+def _parts(folder: Path) -> tuple[Path, Path | None]:
+    """The part to learn from. If the model may have learned from that too, also one to measure on."""
     parts = {path.name.lower(): path for path in sorted(folder.iterdir()) if path.is_dir()}
-    names = "train", "training", "validation", "valid", "val", "testing", "test"
-    found = [parts[name] for name in names if name in parts]
+    learned = [parts[name] for name in ("train", "training") if name in parts]
+    names = "validation", "valid", "val", "testing", "test"
+    others = [parts[name] for name in names if name in parts]
     # By itself, `train` is just a class, of the kind that runs on rails.
-    return found[0] if found[1:] else folder
+    if len(learned + others) < 2:
+        return folder, None
+    return (learned + others)[0], others[0] if learned and others else None
 
 
 def read_idx(path: Path) -> np.ndarray:

@@ -277,7 +277,7 @@ class _Contest:
             return
         self.quantised_it, is_small = derived.gains_by_int8, self.job.model.is_small
         # Int8 buys so many pixels that learning adds nothing, and tiny images suit a new network.
-        may_learn = not (derived.gains_by_int8 or is_small)
+        may_learn = derived.resumes or not (derived.gains_by_int8 or is_small)
         will_learn = may_learn and self._can_train("fine-tuned")
         if not (will_learn or is_small):
             self._hold_out_more(but=derived.sample.indices)
@@ -289,13 +289,16 @@ class _Contest:
         """Images that nothing will learn from are better spent on calibrating."""
         job = self.job
         affordable = len(job.held_out) * min(job.seconds_left() / 12 / self.reserve, MORE_HELD_OUT)
-        more = job.training[~np.isin(job.training, but)][: max(0, int(affordable))]
+        unseen = np.random.default_rng(0).permutation(job.images.unseen)
+        spare = unseen if len(unseen) else job.training
+        more = spare[~np.isin(spare, [*but, *job.held_out.indices])][: max(0, int(affordable))]
         held_out = job.held_out.widened(job.model, job.images, more, job.threads)
         self.job = replace(job, held_out=held_out, training=np.setdiff1d(job.training, more))
 
     def try_new_weights(self) -> None:
         job = self.job
         is_needed = job.model.is_small or not any(entry.is_in_time for entry in self.entries)
+        is_needed = is_needed or folder.is_checkpoint(job.out / folder.FROM_SCRATCH)
         if is_needed and self._can_train("trained from scratch"):
             from .scratch import from_scratch
 

@@ -2,7 +2,6 @@
 
 import json
 import os
-import re
 import tempfile
 from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -17,7 +16,7 @@ from .derived import Served, in_bf16, in_int8
 from .errors import Unusable, check_positive
 from .folder import MANIFEST_FILE
 from .held_out import Sample, hold_out, split
-from .images import Images
+from .images import UNLABELLED, Images
 from .labels import first_misnamed
 from .model import Model
 from .outputs import EMBEDDING
@@ -35,6 +34,11 @@ UNKNOWN_FORM = (
     "warning: nothing shows whether the model is a classifier or a tagger, so its logits are "
     "rebuilt as they are, which the code `parity` cannot do, and its labels have no "
     f"probabilities\nhint: {WHICH_FORM}"
+)
+LEARNED = (
+    "warning: the model is right on nearly all of these photos. If it was trained on them, every "
+    "agreement and confidence is too high\n"
+    "hint: pass photos that it has never seen as `--data`, or put those in `val` beside `train`"
 )
 NO_TAGS = (
     "warning: the model gives no photo a tag, so its agreement shows nothing\n"
@@ -57,8 +61,10 @@ class Subject:
             file, own_name = Path(source, "model.onnx"), manifest["model"]
             flags, self._is_scale_known = _flags_of(manifest), True
         else:
+            if column := flags.pop("labels_column", None):
+                flags["labels"] = _read_column(flags.get("labels"), str(column))
             file, own_name = _find(source, flags.get("labels"), flags.pop("prompt", None))
-        self.name = name or own_name or re.sub(r"[^A-Za-z0-9_-]+", "-", file.stem)
+        self.name = name or own_name
         bundle.check_name("--name", self.name)
         if self.name == "stats":
             raise Unusable("the protocol keeps /v2/models/stats for statistics", "pass `--name`")
@@ -103,7 +109,10 @@ class Subject:
         if model.form.may_be_tags and held_out.shows_classes():
             model.take_as_classifier()
         self.doubts += [UNKNOWN_FORM] * model.form.may_be_tags
-        if held_out.truth is not None and images.class_names:
+        if held_out.seems_learned() and not len(images.unseen):
+            self.doubts.append(LEARNED)
+        is_unsorted = images.class_names and UNLABELLED in images.labels[held_out.indices]
+        if (held_out.truth is not None or is_unsorted) and images.class_names:
             could_name_them = self.labels is None and len(images.class_names) == model.classes
             if misnamed := first_misnamed(model, images, self.threads):
                 held_out.truth = None
@@ -123,9 +132,15 @@ class Subject:
             return list(pool.map(function, items))
 
 
+def _read_column(labels: object, column: str) -> list[str]:
+    if not isinstance(labels, str | Path):
+        raise Unusable("`--labels-column` is for a file of labels", "pass one as `--labels`")
+    return executable.read_column(Path(labels), column)
+
+
 def _find(
     source: str | Path, labels: Sequence[str] | str | Path | None, prompt: str | None
-) -> tuple[Path, str | None]:
+) -> tuple[Path, str]:
     if labels is None or isinstance(labels, str | Path):
         return executable.find_model(source, Path(labels) if labels else None, prompt)
     with tempfile.TemporaryDirectory() as folder:

@@ -13,7 +13,7 @@ import onnx
 from ..console import say
 from ..cost import Stopwatch, multiply_adds
 from ..errors import Unusable
-from ..folder import adopt, keep_checkpoints
+from ..folder import OF_OWN_WEIGHTS, adopt, is_checkpoint, keep_checkpoints
 from ..held_out import Sample
 from ..job import Candidate, Job, Size
 from ..model import Feed, Model
@@ -69,6 +69,8 @@ class Derived:
         encoder: Quantised | None = None,
     ):
         self.job, self.source, self.stopwatch, self.notes = job, source, stopwatch, notes
+        self.resumes = any(is_checkpoint(job.out / name) for name in OF_OWN_WEIGHTS)
+        """An earlier run chose to learn, by a stopwatch that may say otherwise now."""
         start = time.monotonic()
         affordable = job.seconds_left() / 4 * job.threads / SEARCH_RUNS / stopwatch.own_seconds
         count = int(np.clip(affordable, 16, SEARCH_PHOTOS))
@@ -193,9 +195,9 @@ class Derived:
     def learned(self, seconds: float) -> Candidate | None:
         """With a learned stem if that pays, and then fine-tuned. It takes about `seconds`."""
         job, end = self.job, time.monotonic() + seconds - self._search_seconds
-        if self.plan[0][1].view == self.views.whole:
+        if self.plan[0][1].view == self.views.whole and not self.resumes:
             return None
-        if end < time.monotonic() + self._search_seconds:
+        if end < time.monotonic() + self._search_seconds and not self.resumes:
             self.notes.append("there was no time left to learn; allow more `--minutes`")
             return None
         with self._attempt("the parity model could not be fine-tuned"):

@@ -7,6 +7,7 @@ import torch
 from ..console import say
 from ..cost import Stopwatch
 from ..fit import Checkpoint, fit
+from ..folder import FROM_SCRATCH
 from ..job import Candidate, Job
 from .groups import Batch, Groups
 from .optimiser import Optimiser
@@ -20,7 +21,7 @@ def from_scratch(job: Job, stopwatch: Stopwatch, seconds: float) -> Candidate:
     torch.set_num_threads(min(max(1, 2 * job.threads // 3), 8 if model.is_small else 24))
     torch.set_flush_denormal(True)
     task = Task(job.code, model.image_shape, model.form.temperature(job.held_out.exact))
-    checkpoint = Checkpoint(job.out / "checkpoint.pt", job.settings)
+    checkpoint = Checkpoint(job.out / FROM_SCRATCH, job.settings)
     layers = checkpoint.plan or choose_layers(model, kind, task, stopwatch, job.most_time)
     torch.manual_seed(job.seed)
     student = kind(task, layers)
