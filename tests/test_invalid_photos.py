@@ -1,4 +1,4 @@
-"""A file that breaks its format's rules is refused, though a lenient decoder would paint something."""
+"""A file that breaks its format's rules is refused, though a lenient decoder would read it."""
 
 # ruff: noqa: F811
 

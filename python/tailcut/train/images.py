@@ -46,7 +46,7 @@ class Images:
         """The folders' names, for as long as their alphabetical order is taken for the classes'."""
         self.unreadable: set[Path] = set()
         self.unseen = np.arange(0)
-        """The last indices, if they are a part of the data set that the model did not learn from."""
+        """The last indices, if they are a part that the model did not learn from."""
         self._sources = self._open_idx() if any(folder.glob("*idx3-ubyte*")) else self._list_files()
         cached = min(len(self), CACHE_BYTES // int(np.prod(shape)))
         self._cache = shared((cached, *shape), np.uint8)
@@ -154,7 +154,7 @@ def _photos_in(root: Path) -> list[Path]:
 
 
 def _parts(folder: Path) -> tuple[Path, Path | None]:
-    """The part to learn from. If the model may have learned from that too, also one to measure on."""
+    """The part to learn from, and one to measure on if the model may have learned the first."""
     parts = {path.name.lower(): path for path in sorted(folder.iterdir()) if path.is_dir()}
     learned = [parts[name] for name in ("train", "training") if name in parts]
     names = "validation", "valid", "val", "testing", "test"
