@@ -313,3 +313,12 @@ def test_a_model_does_not_take_the_weights_of_another_beside_it(nodes, gateway, 
     flags = "--form=logits", "--version=2"
     said = nodes.run("deploy", f"{bucket.url}/renamed.onnx", *flags, check=False).stderr
     assert "not named as its weights" in said
+
+
+def test_a_url_with_a_wrong_bucket_leaves_only_itself(fleet, nodes, gateway, bucket, pngs, out):
+    bucket.put({"a.png": pngs[0]})
+    wrong = ["s3://no-such-bucket/a.png", "s3:///a.png"]
+    text = "\n".join([*wrong, f"{bucket.url}/a.png"])
+    result = with_stdin(nodes, tag(fleet, "-", out), text.encode())
+    assert result.returncode and all(f"left `{it}`" in result.stderr.decode() for it in wrong)
+    assert_tagged(out, {f"{bucket.url}/a.png": pngs[0]})

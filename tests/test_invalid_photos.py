@@ -66,10 +66,11 @@ def units_of(data: bytes) -> list[bytes]:
 
 @for_new_and_stored_bundles
 def test_a_heic_that_lacks_a_slice_is_not_filled_from_memory(heic, tmp_path, colours):
-    kind, properties, data = coded(heic(grainy(320, 256), "-p", "x265:slices=2"))
-    *first, last = units_of(data)
-    files = [container([(kind, properties, b"".join(it))]) for it in ([*first, last], first)]
-    assert first and are_answered(tmp_path, files, colours) == [True, False]
+    kind, properties, data = coded(heic(grainy(320, 256), "-p", "x265:slices=3"))
+    first, middle, last = units_of(data)
+    kept = [first, middle, last], [first, middle], [first, last]
+    files = [container([(kind, properties, b"".join(it))]) for it in kept]
+    assert are_answered(tmp_path, files, colours) == [True, False, False]
 
 
 def test_a_photo_may_have_the_grey_that_memory_is_filled_with(heic, tmp_path):

@@ -82,6 +82,7 @@ def test_each_kind_of_model_gets_a_bundle_that_deploys(nodes, photos, tmp_path, 
     manifest = json.loads((tmp_path / "out/manifest.json").read_text())
     assert manifest["version"] == result["version"] and manifest["measured"]["model_ms"] > 0
     assert ("original" in manifest["measured"]) == (result["precision"] != "original")
+    assert result["next"][1].startswith(f"tailcut rollout start {result['version']} ")
     for command in result["next"]:
         nodes.run(*command.split()[1:])
     assert result["version"] in nodes.run("status").stdout

@@ -72,6 +72,8 @@ pub(crate) enum Failure {
 pub(crate) struct Tries {
     count: u32,
     strikes: u32,
+    /// A listing cannot be left for later as an object can, so it has no strikes.
+    is_listing: bool,
     /// The store's count of successes, and since when it has stood there.
     still: Option<(u64, Instant)>,
 }
@@ -114,6 +116,12 @@ impl Object {
     /// A URL with a `.` or `..` among its parts would lead to another object.
     pub fn has_url(key: &str) -> bool {
         !key.is_empty() && !key.split('/').any(|part| part == "." || part == "..")
+    }
+}
+
+impl Tries {
+    pub fn of_a_listing() -> Self {
+        Self { is_listing: true, ..Self::default() }
     }
 }
 
@@ -212,7 +220,7 @@ impl Bucket {
         let successes = self.successes.load(Relaxed);
         let has_served_others = tries.still.take_if(|it| it.0 != successes).is_some();
         let still = tries.still.get_or_insert((successes, Instant::now())).1.elapsed();
-        tries.strikes += u32::from(has_served_others);
+        tries.strikes += u32::from(has_served_others && !tries.is_listing);
         if tries.strikes >= MOST_STRIKES {
             return Err(Error::Object(format!("the store keeps failing on it: {why}")));
         }
@@ -278,6 +286,11 @@ impl Bucket {
         let region = headers.get("x-amz-bucket-region").and_then(|it| it.to_str().ok());
         let hint = match (&*code, status.as_u16(), region.filter(|&it| it != self.region)) {
             ("RequestTimeout", ..) | (_, 408 | 429 | 500.., _) => return Failure::Passing(said),
+            // A list of URLs may name other buckets too.
+            (_, 301 | 400, Some(region)) if !lists => {
+                return Error::Object(format!("{said}; it needs AWS_REGION={region}")).into();
+            }
+            ("NoSuchBucket", ..) if !lists => return Error::Object(said).into(),
             (_, 301 | 400, Some(region)) => format!("set AWS_REGION={region}"),
             ("NoSuchBucket", ..) => "check the bucket's name, and AWS_ENDPOINT_URL".into(),
             ("RequestTimeTooSkewed", ..) => "set this machine's clock".into(),
@@ -295,5 +308,33 @@ impl Bucket {
             _ => return Error::Object(said).into(),
         };
         Error::Store(format!("cannot read `s3://{}`: {said}\nhint: {hint}", self.name)).into()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_listing_is_repeated_however_often_objects_are_read_meanwhile() {
+        let bucket = Bucket {
+            name: "photos".into(),
+            url: String::new(),
+            region: String::new(),
+            credentials: None,
+            is_payer: false,
+            client: client(&Default::default()).unwrap(),
+            patience: Duration::MAX,
+            successes: AtomicU64::new(0),
+        };
+        let goes_on = |mut tries: Tries| {
+            (0..=MOST_STRIKES).all(|_| {
+                // Each wait is then the shortest.
+                tries.count = 0;
+                bucket.count_success();
+                bucket.wait_after(&mut tries, "it is throttled".into()).is_ok()
+            })
+        };
+        assert!(goes_on(Tries::of_a_listing()) && !goes_on(Tries::default()));
     }
 }

@@ -102,7 +102,7 @@ impl Bucket {
         std::iter::from_fn(move || {
             let token = next.take()?;
             let query = query.clone() + &pair("continuation-token", &token);
-            let page = self.persist(&mut Tries::default(), async || {
+            let page = self.persist(&mut Tries::of_a_listing(), async || {
                 let body = self.send(Method::GET, &query, &[]).await?.into_body();
                 let body = body.bytes().await.map_err(Failure::passing)?;
                 let page: Page = quick_xml::de::from_reader(&body[..]).map_err(|error| {
@@ -116,12 +116,6 @@ impl Bucket {
                     true => Err(Failure::Passing("its listing breaks off".into())),
                     false => Ok(page),
                 }
-            });
-            let page = page.map_err(|error| match error {
-                Error::Object(why) => {
-                    Error::Store(format!("cannot list `{}`: {why}", self.url_of(prefix)))
-                }
-                error => error,
             });
             Some(page.map(|mut page| {
                 self.count_success();

@@ -190,7 +190,10 @@ impl ToDo {
         if !is_url(path) {
             return self.on_disk(path, path, fs::metadata(path).map_err(|error| unread(&error)));
         }
-        let (name, key) = Bucket::split(path)?;
+        let Ok((name, key)) = Bucket::split(path) else {
+            let left = Outcome::Left("it names no bucket; write it as s3://BUCKET/KEY".into());
+            return Ok(Some(File::new(path.into(), Some(0), None, Err(left))));
+        };
         if !buckets.contains_key(name) {
             buckets.insert(name.into(), Bucket::open(name, patience)?);
         }

@@ -84,7 +84,11 @@ pub fn run(args: Args) -> Result<()> {
 
     let log = if args.watch.is_empty() { args.log.clone() } else { vec![watch(&args)?] };
     let log = Log::read(&log)?;
-    let fit = Fit::new(&log, args.lanes)?;
+    let mut fit = Fit::new(&log, args.lanes)?;
+    // Each relay stands for one server, however the traffic went.
+    if !args.watch.is_empty() {
+        fit.servers = log.servers.len();
+    }
     let (workload, text) =
         Workload::parse_with(fit.workload(args.deadline_ms, args.queries), &args.set)?;
     fs::write(&file, text).with_context(cannot_write)?;

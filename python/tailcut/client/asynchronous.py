@@ -33,7 +33,7 @@ LONGEST_DEADLINE_S = 60
 # A model's advice may change with its version, so it is asked for again after this long.
 ADVICE_LASTS_S = 10
 ADVICE_DEADLINE_S = 2
-# The model's deadline is asked for again after this long. Until it is known, it is the usual one.
+# The model's deadline is asked for again after this long. Until it is known, calls state none.
 DEADLINE_LASTS_S = 2
 USUAL_DEADLINE_S = 0.06
 
@@ -61,7 +61,7 @@ class AsyncClient:
     ):
         if patience is not None and not 0 < patience < 1:
             raise ValueError(f"patience is {patience}; pass a share of the deadline, or None")
-        self._has_deadline = deadline is not None
+        self._has_deadline = self._knows_deadline = deadline is not None
         deadline = USUAL_DEADLINE_S if deadline is None else deadline
         self.model, self.input, self.deadline = model, input, check_deadline(deadline)
         self._token = token.strip() if token else None
@@ -125,6 +125,7 @@ class AsyncClient:
             parameters=parameters,
             token=self._token,
         )
+        request.has_deadline = self._states_deadline(deadline, parameters)
         return await self._call(request, tensors, give_up_at)
 
     @overload
@@ -186,8 +187,13 @@ class AsyncClient:
         self._ask_again_at = give_up_at = monotonic() + DEADLINE_LASTS_S
         with suppress(Failure):
             inquiry = Inquiry(model_path(self.model, None), self._token)
-            said = await self._call(inquiry, deadline_in, give_up_at)
-            self.deadline = said or USUAL_DEADLINE_S
+            if said := await self._call(inquiry, deadline_in, give_up_at):
+                self.deadline, self._knows_deadline = said, True
+
+    def _states_deadline(self, deadline: float | None, parameters: dict[str, Any]) -> bool:
+        """If not, the proxy and the frontend apply the model's."""
+        is_background = parameters.get("priority") == "background"
+        return deadline is not None or is_background or self._knows_deadline
 
     async def _upload(
         self,
@@ -216,7 +222,8 @@ class AsyncClient:
         read: Callable[[Response, str], object] = album if is_album else outcome
         if models is None:
             path = f"{model_path(self.model, version)}/{route}"
-            upload = Upload(path, self._token, parameters, files, has_deadline=True)
+            has_deadline = self._states_deadline(deadline, parameters)
+            upload = Upload(path, self._token, parameters, files, has_deadline)
             return await self._call(upload, read, self._begin(deadline, since, parameters))
         parameters["models"] = models if isinstance(models, str) else ",".join(models)
         has_deadline = deadline is not None or self._has_deadline
@@ -235,7 +242,8 @@ class AsyncClient:
             # No call waits for this.
             self._ask_again_at = math.inf
             self._asking = asyncio.create_task(self._ask_for_deadline())
-        usual = LONGEST_DEADLINE_S if parameters.get("priority") == "background" else self.deadline
+        is_live = parameters.get("priority") != "background"
+        usual = self.deadline if is_live and self._knows_deadline else LONGEST_DEADLINE_S
         deadline = usual if deadline is None else check_deadline(deadline)
         return (since or monotonic()) + deadline - TIMER_SLACK_S
 

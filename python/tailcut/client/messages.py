@@ -27,6 +27,7 @@ class Request:
     token: str | None
     description: dict[str, Any]
     tensor: bytes
+    has_deadline: bool = True
 
     @classmethod
     def infer(
@@ -69,7 +70,8 @@ class Request:
         return parameters
 
     def encode(self, seconds_left: float) -> bytes:
-        self.parameters["timeout"] = microseconds(seconds_left)
+        if self.has_deadline:
+            self.parameters["timeout"] = microseconds(seconds_left)
         text = json.dumps(self.description, default=np.generic.item).encode()
         return post(self.path, self.token, [text, self.tensor], f"{JSON_LENGTH}: {len(text)}\r\n")
 

@@ -111,7 +111,7 @@ class Subject:
         self.doubts += [UNKNOWN_FORM] * model.form.may_be_tags
         if held_out.seems_learned() and not len(images.unseen):
             self.doubts.append(LEARNED)
-        is_unsorted = images.class_names and UNLABELLED in images.labels[held_out.indices]
+        is_unsorted = images.labels is not None and UNLABELLED in images.labels[held_out.indices]
         if (held_out.truth is not None or is_unsorted) and images.class_names:
             could_name_them = self.labels is None and len(images.class_names) == model.classes
             if misnamed := first_misnamed(model, images, self.threads):

@@ -111,10 +111,11 @@ class Report:
         return None if self.goal.deadline_ms == DEFAULT_DEADLINE_MS else self.goal.deadline_ms
 
     def _next_commands(self) -> list[str]:
-        store = self.flags["store"]
+        store, name = self.flags["store"], self.subject.name
         commands = [command("deploy", self.flags["out"], store=store)]
+        # An earlier version may still serve, and be too slow for the new deadline.
+        commands.append(command("rollout", "start", str(self.version), model=name, store=store))
         if deadline := self._own_deadline():
-            name = self.subject.name
             commands.append(command("configure", name, default_deadline_ms=deadline, store=store))
         return commands
 

@@ -133,7 +133,7 @@ impl Decoder {
     }
 
     fn leaves_end_unread(&self, units: &[&[u8]]) -> bool {
-        let Some(last) = last_slice(units) else { return false };
+        let Some(last) = units.iter().rposition(|unit| is_slice(unit)) else { return false };
         // A slice may be padded with zeros and threes.
         let end = units[last].iter().rposition(|byte| ![0, 3].contains(byte));
         let Some(end) = end.filter(|&it| it > 4 * END_BYTES) else { return false };
@@ -147,10 +147,9 @@ impl Decoder {
 
     /// libde265 makes up zeros after a slice's end, so other bytes there must change nothing.
     fn reads_past_end(&self, units: &[&[u8]], switches: &[c_int], planes: &Option<Planes>) -> bool {
-        let Some(last) = last_slice(units) else { return false };
-        let (slice, mut longer) = ([units[last], &[0xA5; END_BYTES]].concat(), units.to_vec());
-        longer[last] = &slice;
-        let (warnings, picture) = self.run(&longer, switches);
+        let more = |unit| if is_slice(unit) { &[0xA5; END_BYTES][..] } else { &[] };
+        let longer = Vec::from_iter(units.iter().map(|&unit| [unit, more(unit)].concat()));
+        let (warnings, picture) = self.run(&slices(&longer), switches);
         is_damage(&warnings) || picture != *planes
     }
 
@@ -225,8 +224,8 @@ fn named(units: &[&[u8]]) -> Option<Vec<Vec<u8>>> {
 }
 
 /// The units of the first 32 types are slices.
-fn last_slice(units: &[&[u8]]) -> Option<usize> {
-    units.iter().rposition(|unit| unit.first().is_some_and(|it| it >> 1 < 32))
+fn is_slice(unit: &[u8]) -> bool {
+    unit.first().is_some_and(|it| it >> 1 < 32)
 }
 
 fn slices(units: &[Vec<u8>]) -> Vec<&[u8]> {

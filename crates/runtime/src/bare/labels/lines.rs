@@ -143,7 +143,7 @@ pub fn ensure_only_names(names: &[String]) -> Result<()> {
             place == 0 && names.len() > 2 && is_capital(name) && !names[1..].iter().any(is_capital);
         ensure!(
             !(is_outer && is_word || stands_out || name.ends_with(':')),
-            "{name:?} could be a heading, a total or a label"
+            "{name:?} could be a heading or a total, and no label"
         );
         let is_marked = ["# ", "* ", "• "].iter().any(|it| name.starts_with(it));
         ensure!(!is_marked, "{name:?} begins as a comment or a bullet does");
