@@ -77,7 +77,7 @@ def test_clip_chooses_between_labels_in_the_users_sentence(nodes, tmp_path, phot
         ("[1, ", [], "neither JSON nor"),
         ("cat, dog, bird", [], "one label or several"),
         ("Label\ncat\ndog", [], '"Label" could be a heading'),
-        ("Our list\nkeywords\ncat", [], '"keywords" could be a heading'),
+        ("our list\nkeywords\ncat", [], '"keywords" could be a heading'),
         ("cat\ndog\nFood:\npizza", [], '"Food:" could be a heading'),
         ("cat\n# later\ndog", [], "a comment"),
         ("cat\ndog", ["--prompt=a photo"], "must have one `{}`"),
