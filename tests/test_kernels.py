@@ -5,7 +5,6 @@ from functools import partial
 
 import numpy as np
 import onnx
-import onnxruntime
 import pytest
 import torch
 from onnx import helper, numpy_helper
@@ -14,6 +13,7 @@ from onnxruntime import quantization
 import processors
 from bit_flips import flip
 from clients import Triton, json_request, request
+from direct import run_directly
 from fleets import wait_until
 from handmade import export, write_bundle
 from tailcut.train.codes import Slots
@@ -252,13 +252,6 @@ def serve(nodes, build, size=(67, 53)):
     images[1], images[2, :, : size[0] // 2] = 0, -2
     images[3] *= 3
     return path, server, nodes.frontend(), images
-
-
-def run_directly(path, images) -> np.ndarray:
-    options = onnxruntime.SessionOptions()
-    options.intra_op_num_threads = 1
-    session = onnxruntime.InferenceSession(path, options)
-    return np.concatenate([session.run(None, {"image": it[None]})[0] for it in images])
 
 
 @pytest.mark.parametrize("size", [(17, 19), (67, 53), (160, 200)])

@@ -12,7 +12,7 @@ from onnx import TensorProto, helper, numpy_helper
 from onnxruntime.quantization import QuantFormat, QuantType
 
 import processors
-from clients import Triton
+from clients import Triton, json_request, request
 from fleets import DEMO_BUNDLE, TAILCUT, wait_until
 from handmade import export
 from nodes import ANY_PORT
@@ -54,6 +54,13 @@ def one_answer(frontend, servers, images) -> list:
     wait_until(have_all_run, "every server to answer")
     [answer] = answers - {()}
     return list(answer)
+
+
+def net_scores(frontend, images) -> np.ndarray:
+    """It waits, since a frontend hears of a server's versions only after it has a link."""
+    ask = partial(request, frontend, "/v2/models/net/infer", json_request(images))
+    body = wait_until(lambda: (it := ask())[0] != 503 and it[1], "an answer")
+    return np.float32(body["outputs"][0]["data"]).reshape(len(images), -1)
 
 
 def scores_around_a_move(nodes, model, images, *kinds, flags=()) -> list:
@@ -136,8 +143,7 @@ def test_any_server_joins_late_if_our_kernels_run_the_whole_model(nodes, build, 
         server = start(nodes, f"m{number}", **kind)
         assert ON_KERNELS in server.log.read_text() and "computed as" not in server.log.read_text()
         wait_for_links(frontend, 1)
-        with Triton(frontend, "http") as client:
-            answers += [client.infer(images, model="net").scores]
+        answers += [net_scores(frontend, images)]
         stop(server)
         wait_for_links(frontend, 0)
     assert len(np.unique(answers, axis=0)) == 1 and len(np.unique(answers[0], axis=0)) == 5
@@ -238,19 +244,21 @@ def test_exact_sums_on_our_kernels_slow_no_newer_server_beside_avx2(nodes, build
 
 
 @pytest.mark.parametrize("release", [PREVIOUS, RELEASE_0_4], ids=["0.5", "0.4"])
-def test_a_version_that_was_recorded_with_saturation_is_served_without(nodes, images, release):
+def test_a_version_that_was_served_with_saturation_loses_it_at_one_order(nodes, images, release):
     model, right = integer_products(nodes.folder / "fashion.onnx"), exact_products(images[:100])
     deploy_from(nodes, processors.AVX2, model, program=built(release))
     avx2 = on(nodes, processors.AVX2)
     old = [start(nodes, f"old-{it}", program=built(PREVIOUS), **avx2) for it in range(2)]
-    assert one_answer(frontend := nodes.frontend(), old, images) != right
+    assert (before := one_answer(frontend := nodes.frontend(), old, images)) != right
     new = [start(nodes, "new", **avx2)]
     wait_until(lambda: scores(frontend, images[:100]) and runs(new[0]) > 1000, "spot checks")
+    assert one_answer(frontend, [*old, *new], images) == before
     stop(*old)
-    assert one_answer(frontend, new, images) == right and not fences(nodes)
+    assert one_answer(frontend, new, images) == before and not fences(nodes)
 
     wait_until(lambda: "`tailcut record-answers fashion/" in warnings(nodes), "advice")
     nodes.run("record-answers")
+    wait_until(lambda: new[0].log.read_text().count("loaded version") == 2, "a second load")
     wait_until(lambda: "record-answers" not in warnings(nodes), "the new answers")
     assert one_answer(frontend, [*new, nodes.server()], images) == right
 

@@ -13,7 +13,7 @@ use prost::Message;
 use sha2::{Digest as _, Sha256};
 use tailcut_core::{Digest, ParitySize, Role};
 
-use crate::answers::{KnownAnswers, Precedent};
+use crate::answers::{KnownAnswers, Method, Precedent};
 use crate::code::Query;
 use crate::form::{self, Meaning};
 use crate::manifest::{Form, MANIFEST_FILE, MODEL_FILE, Manifest, PARITY_FILE, SizeSpec};
@@ -47,6 +47,7 @@ pub struct Bundle {
     answers: Option<Arc<KnownAnswers>>,
     own_answers: Option<Arc<KnownAnswers>>,
     precedent: Option<Precedent>,
+    method: Method,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -105,6 +106,7 @@ impl Bundle {
             answers: None,
             own_answers: None,
             precedent: None,
+            method: Method::default(),
             manifest,
         };
         for file in bundle.manifest.files.clone().keys() {
@@ -184,6 +186,15 @@ impl Bundle {
 
     pub fn with_precedent(self, precedent: Precedent) -> Self {
         Self { precedent: Some(precedent), ..self }
+    }
+
+    /// How a runtime prepares its models.
+    pub fn method(&self) -> Method {
+        self.method
+    }
+
+    pub fn with_method(self, method: Method) -> Self {
+        Self { method, ..self }
     }
 
     pub fn dir(&self) -> &Path {

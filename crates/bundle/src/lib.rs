@@ -30,7 +30,7 @@ pub use answers::Endless;
 pub use bundle::{Bundle, BundleError, sha256};
 pub use coding::InputTensor;
 pub use demo::demo_dir;
-pub use graph::{Graph, hides_steps, step_inputs};
+pub use graph::{Graph, computing_operators, hides_steps, step_inputs};
 pub use input::{Input, MAX_INPUT_BYTES};
 pub use likeness::{Difference, PROMISED_GAP};
 pub use manifest::{

@@ -47,9 +47,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         return Ok(());
     }
     let (bundle, mut notes) = opened?;
-    let (bundle, took) = match answers::servers_to_record_for(&args.deploy.address(), &bundle)? {
-        Some(servers) => args.answers.record(bundle, &servers, &mut notes)?,
-        None => (bundle, None),
+    let found = answers::find(&args.deploy.address(), &bundle)?;
+    let (bundle, took) = match &found.stored {
+        Some(stored) if found.is_kept => {
+            args.answers.check_kept(stored).map(|()| (bundle, None))?
+        }
+        stored => args.answers.record(bundle, stored.as_ref(), &found.servers, &mut notes)?,
     };
     notes.iter().for_each(|note| eprintln!("note: {note}"));
     let described = timing::source::<bare::Args>(&args.deploy.bundle);

@@ -8,7 +8,7 @@ use std::{env, fs};
 
 use anyhow::{Context, Result};
 use tailcut_kernels::crew::Threads;
-use tailcut_kernels::{Encoder, Images, InstructionSet};
+use tailcut_kernels::{Encoder, Images, InstructionSet, head_after};
 
 fn main() -> Result<()> {
     let arguments = Vec::from_iter(env::args());
@@ -16,10 +16,10 @@ fn main() -> Result<()> {
     let is_wanted =
         |set: &InstructionSet| arguments.get(4).is_none_or(|it| *it == format!("{set:?}"));
     let set = InstructionSet::available().find(is_wanted).context("no such instructions here")?;
-    let (encoder, head) =
-        Encoder::split(fs::read(&arguments[1])?.into(), &[[1, 3, side, side]], set)?;
+    let file = bytes::Bytes::from(fs::read(&arguments[1])?);
+    let (encoder, tokens) = Encoder::split(file.clone(), &[[1, 3, side, side]], set)?;
     let crew = Threads(arguments.get(5).map_or(Ok(1), |it| it.parse())?);
-    fs::write(&arguments[3], head)?;
+    fs::write(&arguments[3], head_after(&file, &tokens)?)?;
     let (mut space, mut image) = (encoder.working_space()?, vec![0.0_f32; 3 * side * side]);
     while stdin().read_exact(bytemuck::cast_slice_mut(&mut image)).is_ok() {
         let tokens =

@@ -33,6 +33,7 @@ mod x86;
 
 pub use input::Images;
 pub use network::{Network, WorkingSpace};
+pub use planner::head::after as head_after;
 pub use planner::{Evaluate, Shape, Split};
 pub use simd::InstructionSet;
 pub use transformer::{Encoder, EncoderSpace};

@@ -275,3 +275,25 @@ fn no_output_leaves_with_a_flipped_bit_anywhere_in_the_weights() {
         }
     }
 }
+
+#[test]
+fn a_sum_is_left_to_a_runtime_that_rounds_any_pair_of_bytes_otherwise() {
+    let mut case = Case::new(2);
+    let first = case.last[0].clone();
+    let second = case.convolve(first.sides[2], (1, 1), 1).last[0].clone();
+    let scale = [case.constant(&[], &[1.0_f32]), case.constant(&[], &[0_u8])];
+    let inputs = [&[first.name][..], &scale, &[second.name], &scale, &scale].concat();
+    case.add(("com.microsoft", "QLinearAdd"), inputs, "sum", &[]);
+    case.graph.outputs = vec![Port::named("sum")];
+    let model = Model { graph: Some(case.graph), ..Model::default() }.encode_to_vec();
+    for set in InstructionSet::available() {
+        let split = |error: f32| {
+            let mut sums =
+                Vec::from_iter((0..1 << 16).map(|it| (it / 256 + it % 256).min(255) as f32));
+            sums[1000] += error;
+            Network::split(model.clone().into(), &[case.shape], set, &|_| Ok(sums.clone()))
+        };
+        split(0.0).unwrap();
+        assert!(split(1.0).is_err());
+    }
+}

@@ -9,11 +9,13 @@ mod inputs;
 mod kernels;
 mod outputs;
 mod platform;
+mod release_0_6;
 mod rewriting;
 mod saturation;
 mod seal;
 mod trace;
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
@@ -29,6 +31,7 @@ use tailcut_core::Role;
 use tailcut_kernels::crew::{Crew, Threads};
 
 pub use self::arithmetic::check_arithmetic;
+use self::device::Onnx;
 pub use self::device::{Device, Provider};
 pub use self::inputs::Alignment;
 pub(crate) use self::inputs::value;
@@ -37,6 +40,7 @@ pub use self::kernels::allows_kernels;
 pub(crate) use self::kernels::plan;
 pub(crate) use self::outputs::element;
 pub use self::platform::{imitate, libraries, processor};
+pub(crate) use self::release_0_6::is_altered_by_0_6;
 use self::seal::Seal;
 pub use self::seal::{CodeReader, CodeSeal, allowance};
 pub(crate) use self::seal::{hear, register_allocator};
@@ -66,7 +70,7 @@ pub struct Runtime {
 /// A model's first layers, and the session for the rest of it. Kernels in bf16 run within that session.
 type Split = (Option<Kernels>, (Session, Seal));
 /// Gives a model's file, so that whoever opens it can let go of that early.
-type Read<'a> = &'a dyn Fn() -> Result<Vec<u8>>;
+type Read<'a> = &'a dyn Fn() -> Result<Onnx>;
 
 /// Lets another thread or a signal's handler stop an inference, before its next operator or turn of a loop.
 #[derive(Clone)]
@@ -90,7 +94,7 @@ impl Runtime {
     pub fn load(bundle: &Bundle) -> Result<Self> {
         let environment = library::environment()?;
         let open =
-            |read: Read| Ok((Device::ONE_CORE.open(environment, &read()?)?, Seal::default()));
+            |read: Read| Ok((Device::ONE_CORE.open_onnx(environment, &read()?)?, Seal::default()));
         Self::open_by(open, (bundle, Device::ONE_CORE), Vec::new())?
             .warm(|it, role, input| it.run_within(LONGEST_WARM_UP, role, input))
     }
@@ -268,14 +272,19 @@ fn splits(bundle: &Bundle, device: Device) -> impl Iterator<Item = Result<Split>
     bundle.roles().zip(["it", "its parity model"]).map(move |(role, model)| {
         anyhow::ensure!(device.execution_provider == Provider::Cpu, "they run only on the CPU");
         let digest = bundle.digest();
-        let split = match bundle.graph(role).has_bf16 {
+        let open = || match bundle.graph(role).has_bf16 {
             true => bf16::open(bundle, role, device).map(|it| (None, it)),
             false => Kernels::open(bundle, role, device.inference_threads.get()),
         };
-        split
+        unless_it_panics(open)
             .inspect(|_| tracing::info!(bundle = %digest, "{model} runs on tailcut's kernels"))
             .inspect_err(|why| tracing::debug!(bundle = %digest, "{model} is not on tailcut's kernels: {why:#}"))
     })
+}
+
+/// A graph that the planner has not foreseen is left to the runtime.
+fn unless_it_panics<T>(open: impl FnOnce() -> Result<T>) -> Result<T> {
+    catch_unwind(AssertUnwindSafe(open)).unwrap_or_else(|_| Err(anyhow!("their planner panicked")))
 }
 
 fn run_session(
@@ -313,4 +322,12 @@ fn run_session(
     };
     let file = FILES[usize::from(role.is_parity())];
     run().map_err(|error| anyhow!("`{}` failed to run: {error}", bundle.dir().join(file).display()))
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_panic_of_the_planner_is_only_a_reason_to_do_without_the_kernels() {
+        assert!(super::unless_it_panics::<()>(|| panic!("a size does not fit")).is_err());
+    }
 }

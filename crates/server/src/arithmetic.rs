@@ -9,7 +9,7 @@ use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
 
 use anyhow::{Error, Result, anyhow, bail};
-use tailcut_bundle::answers::{Bound, KnownAnswers, Precedent, Summary};
+use tailcut_bundle::answers::{Bound, KnownAnswers, Method, Precedent, Summary};
 use tailcut_bundle::{Bundle, Processor};
 use tailcut_core::{Code, Digest, Role};
 use tailcut_fleet::Findings;
@@ -17,7 +17,6 @@ use tailcut_runtime::{Device, allows_kernels, processor};
 use tokio::sync::watch;
 
 use crate::priority::Priority;
-use crate::probes::ONE_IS_FAULTY;
 use crate::process::{CannotImitate, record_answers};
 use crate::settings::Settings;
 
@@ -53,9 +52,13 @@ impl Arithmetic {
         if let Some((_, refusal)) = refused.filter(|it| it.0 == standard) {
             bail!(refusal);
         }
+        let method = method_of(&bundle);
+        let bundle = bundle.with_method(method);
         let mut recordings = Vec::<(Processor, KnownAnswers)>::new();
         let known =
             bundle.answers().filter(|it| it.are_binding && it.are_from(&bundle, &self.platform));
+        // Release 0.6's do not say whether our kernels could run it all.
+        let known = known.filter(|it| !it.method().may_alter(&bundle));
         let known = known.filter(|it| it.plan.is_none() || allows_kernels());
         recordings.extend(known.map(|it| (processor(), it.clone())));
         let record = &mut |processor: &Processor| {
@@ -66,9 +69,12 @@ impl Arithmetic {
             recordings.push((processor.clone(), own.clone()));
             Ok(own)
         };
-        let native = Precedent::of_platform(&bundle, &self.platform);
+        let mut native = Precedent::of_platform(&bundle, &self.platform);
+        native.method = method;
         let (bundle, precedent) = match self.settle(&bundle, record) {
-            Ok((own, precedent)) => (bundle.with_own_answers(own), precedent),
+            Ok((own, precedent)) => {
+                (bundle.with_method(own.method()).with_own_answers(own), precedent)
+            }
             Err(error) if error.is::<Refusal>() => {
                 let refusal = Refusal(error.to_string());
                 self.refused.lock().unwrap().insert(bundle.digest(), (standard, refusal));
@@ -101,10 +107,9 @@ impl Arithmetic {
                 // If that one cannot give the known answers, they decide.
                 let recorder = ours.shared_with(&bundle.answers().map(KnownAnswers::processor));
                 let own = self.first_sound(bundle, &[wanted, &recorder, &ours], None, record)?;
-                let precedent = Precedent::of(bundle, &own);
-                if proposal.is_none() {
-                    return Ok((own, precedent));
-                }
+                let mut precedent = Precedent::of(bundle, &own);
+                let Some(proposal) = proposal else { return Ok((own, precedent)) };
+                precedent.libraries = proposal.libraries.or(precedent.libraries);
                 precedent
             }
         };
@@ -133,15 +138,16 @@ impl Arithmetic {
             refusal = Some(
                 match (self.check(bundle, &own), precedent.filter(|it| !it.allows(&ours))) {
                     (Ok(()), None) => return Ok(own),
-                    (_, Some(other)) if other.libraries != ours.libraries => {
+                    (_, Some(other)) if other.has_other_libraries_than(&ours) => {
                         anyhow!(Refusal(format!(
                             "its other servers compute it with `{}`, and this one has `{}`\n\
                      hint: libraries round differently, so install theirs here. To change all of them, \
-                     see \"Changing ONNX Runtime\" in docs/trust.md, or run {} on a machine like this one, \
-                     which keeps the others out",
-                            other.libraries,
-                            ours.libraries,
-                            command(bundle)
+                     see \"Changing ONNX Runtime\" in docs/trust.md, or run `tailcut record-answers {}` on a machine \
+                     like this one, which keeps the others out",
+                            other.libraries.as_deref().unwrap_or_default(),
+                            ours.libraries.unwrap_or_default(),
+                            // The version that a rollback would need has the same libraries.
+                            bundle.manifest().model
                         )))
                     }
                     (Ok(()), Some(Precedent { processor: other, .. })) => {
@@ -152,7 +158,7 @@ impl Arithmetic {
                         self.unlike(bundle, &miss)
                     }
                     (Err(miss), _) if is_fault(bundle, &own) => {
-                        anyhow!(Refusal(format!("{miss}\nhint: {ONE_IS_FAULTY}")))
+                        anyhow!(Refusal(format!("{miss}\nhint: {}", KnownAnswers::ONE_IS_FAULTY)))
                     }
                     (Err(miss), _) => {
                         let recorder = bundle.answers().unwrap_or(&own).processor();
@@ -203,6 +209,12 @@ impl Arithmetic {
     /// What the operator should know of how the version is computed here.
     fn note(&self, bundle: &Bundle) -> Option<String> {
         let (own, command) = (bundle.own_answers(), command(bundle));
+        if bundle.method().may_alter(bundle) {
+            return Some(format!(
+                "is computed as an earlier release did, which gets some models' scores wrong; once \
+                 every server is upgraded, run {command}"
+            ));
+        }
         let Some((known, own)) = bundle.answers().zip(own) else {
             return Some(format!(
                 "has no known answers, so its servers are held only to each other's outputs; run {command}"
@@ -211,7 +223,8 @@ impl Arithmetic {
         if own.processor() != processor() {
             return Some(format!(
                 "is computed as on {}, which may be slower, so that all of its servers give the same \
-                 answers; unless some of them are that old, run {command} on a machine like them",
+                 answers; unless some of them are that old, run {command} with `--compute-as servers` \
+                 on a machine like them",
                 own.processor()
             ));
         }
@@ -226,13 +239,22 @@ impl Arithmetic {
 /// Whether the copy that is loaded already gives the `new` known answers, and may serve until the next is.
 pub fn stays_the_same(loaded: &Bundle, new: &Bundle) -> bool {
     let both = loaded.own_answers().zip(new.answers());
-    precedent_of(new).is_none_or(|it| it.allows(&computed_as(loaded)))
+    // The recorder has found out whether release 0.6's method changes this model.
+    let is_as_in_0_6 =
+        |it: &KnownAnswers| it.method() == Method::OptimisedOnce && !it.differ_in_0_6;
+    let has_same_graph = match loaded.method() {
+        Method::OptimisedTwice if new.answers().is_some_and(is_as_in_0_6) => true,
+        method => method == method_of(new),
+    };
+    has_same_graph
+        && precedent_of(new).is_none_or(|it| it.allows(&computed_as(loaded)))
         && both.is_none_or(|(own, known)| known.check(new, own, Bound::Exact).is_ok())
 }
 
 /// Whether the copy that is loaded keeps to the precedent that the store has for the `new` one.
 pub fn keeps_precedent(loaded: &Bundle, new: &Bundle) -> bool {
-    new.precedent().is_none_or(|it| it.allows(&computed_as(loaded)))
+    new.precedent()
+        .is_none_or(|it| it.allows(&computed_as(loaded)) && loaded.method() == method_of(new))
 }
 
 /// What another machine must have given too, before this copy is offered.
@@ -246,6 +268,11 @@ fn computed_as(loaded: &Bundle) -> Precedent {
     let native =
         || Precedent::of_platform(loaded, &Device::ONE_CORE.platform().unwrap_or_default());
     own.map_or_else(native, |it| Precedent::of(loaded, it))
+}
+
+fn method_of(bundle: &Bundle) -> Method {
+    let binding = bundle.answers().filter(|it| it.are_binding).map(KnownAnswers::method);
+    binding.or(bundle.precedent().map(|it| it.method)).unwrap_or_default()
 }
 
 fn precedent_of(bundle: &Bundle) -> Option<Precedent> {

@@ -3,7 +3,7 @@
 
 use anyhow::{Result, anyhow, bail, ensure};
 use tailcut_bundle::Bundle;
-use tailcut_bundle::answers::{self, Answer, Bound, Known, Outcome};
+use tailcut_bundle::answers::{self, Answer, Bound, Known, KnownAnswers, Outcome};
 use tailcut_core::{Code, Output, Role};
 use tailcut_runtime::{Alignment, Device, Provider};
 
@@ -15,9 +15,6 @@ use crate::tolerance::{Off, Tolerance};
 /// A model that could draw random numbers, and was never seen to, may yet do so now and then. Other
 /// weights differ every time.
 const TRIES_IF_IT_MAY_DRAW: usize = 8;
-
-pub const ONE_IS_FAULTY: &str = "this machine or the one that recorded them is faulty: if other \
-    servers load it, replace this one, and if none does, run `tailcut deploy` again on another";
 
 #[derive(Clone)]
 pub struct Probe {
@@ -67,7 +64,8 @@ pub fn record(bundle: &Bundle, runner: &mut Runner, settings: &Settings) -> Resu
             runner.alignment = Alignment::Shifted;
             let shifted = answer(bundle, runner, settings);
             runner.alignment = Alignment::Aligned;
-            check(&shifted?).map_err(|error| anyhow!("{error}\nhint: {ONE_IS_FAULTY}"))?;
+            check(&shifted?)
+                .map_err(|error| anyhow!("{error}\nhint: {}", KnownAnswers::ONE_IS_FAULTY))?;
         }
     }
     let answered =

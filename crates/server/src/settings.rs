@@ -132,7 +132,9 @@ impl Settings {
     /// What it tells the fleet of its arithmetic.
     pub(crate) fn platform(&self) -> anyhow::Result<String> {
         let tolerance = self.tolerance.map(|share| format!("; tolerance {share}"));
-        Ok(self.device.platform()? + &tolerance.unwrap_or_default())
+        Ok(self.device.platform()?
+            + tailcut_bundle::answers::Method::MARK
+            + &tolerance.unwrap_or_default())
     }
 
     /// Whether every run of an input gives the same bits.

@@ -37,7 +37,7 @@ impl KnownAnswers {
         ensure!(
             matches!(bound, Bound::Rough(_))
                 || self.plan.is_some() && self.plan == ours.plan
-                || self.trace.is_none_or(|it| ours.trace == Some(it)),
+                || self.true_trace().is_none_or(|it| ours.true_trace() == Some(it)),
             "its model reaches the known answers on this machine by way of other bits, which other \
              inputs would show"
         );

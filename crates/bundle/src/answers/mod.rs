@@ -5,6 +5,7 @@
 //! record other bits for the same files.
 
 mod comparing;
+mod method;
 mod precedent;
 mod stored;
 mod summary;
@@ -17,6 +18,7 @@ use rand_pcg::Pcg64;
 use tailcut_core::{Code, Role};
 
 pub use self::comparing::Bound;
+pub use self::method::Method;
 pub use self::precedent::Precedent;
 pub use self::stored::{Known, KnownAnswers};
 pub use self::summary::Summary;

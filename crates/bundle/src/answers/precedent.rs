@@ -1,26 +1,37 @@
 //! The code that all the servers of a version compute it with (journal 4150).
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use tailcut_core::Role;
 
-use super::KnownAnswers;
+use super::{KnownAnswers, Method};
 use crate::{Bundle, Processor};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Precedent {
     pub processor: Processor,
-    /// The releases of ONNX Runtime and the C library, in words.
-    pub libraries: String,
-    /// See [`KnownAnswers::plan`].
+    /// The releases of ONNX Runtime and the C library, in words. Release 0.6 did not store them.
+    pub libraries: Option<String>,
+    /// See [`KnownAnswers::plan`]. Release 0.6 has another meaning for a `plan`.
+    #[serde(rename = "kernels")]
     plan: Option<u64>,
-    /// The store does not hold it yet, so no query may be answered by it. It has only a processor.
+    /// It counts only if the known answers are not binding.
+    #[serde(default = "of_release_0_6")]
+    pub method: Method,
+    /// The store does not hold it yet, so no query may be answered by it.
     #[serde(skip)]
     pub is_proposal: bool,
 }
 
+fn of_release_0_6() -> Method {
+    Method::OptimisedTwice
+}
+
 impl Precedent {
     pub fn of(bundle: &Bundle, answers: &KnownAnswers) -> Self {
-        Self { plan: answers.plan, ..Self::of_platform(bundle, answers.platform()) }
+        let (plan, method) = (answers.plan, answers.method());
+        Self { plan, method, ..Self::of_platform(bundle, answers.platform()) }
     }
 
     /// Of the runtime on a platform such as `x86_64 amd avx2; L2 512 KiB; glibc 2.36; ORT ...`.
@@ -29,18 +40,90 @@ impl Precedent {
         let cache = bundle.graph(Role::Model).is_opaque.then_some("L2");
         let decides =
             |part: &&str| ["glibc", "ORT"].iter().chain(&cache).any(|it| part.starts_with(it));
-        let libraries = Vec::from_iter(platform.split("; ").filter(decides)).join("; ");
-        Self { processor: Processor::of(platform), libraries, plan: None, is_proposal: false }
+        Self {
+            processor: Processor::of(platform),
+            libraries: Some(Vec::from_iter(platform.split("; ").filter(decides)).join("; ")),
+            plan: None,
+            method: Method::default(),
+            is_proposal: false,
+        }
     }
 
-    pub fn proposal(processor: Processor) -> Self {
-        Self { processor, libraries: String::new(), plan: None, is_proposal: true }
+    /// What a server of the `own` platform proposes, among all the model's `servers`. It follows any of an
+    /// earlier release among those that are `serving` the version, or may yet, since they cannot change.
+    pub fn proposal(bundle: &Bundle, own: &str, servers: &[String], serving: &[String]) -> Self {
+        let of = |method| serving.iter().filter(move |it| Method::of_server(it) == method);
+        let saturates = |platform: &String| {
+            Processor::of(platform).can_saturate()
+                && bundle.answers().is_none_or(|it| !it.avoids_saturation)
+        };
+        let of_0_6 = of(Method::OptimisedTwice).next();
+        let method = if of_0_6.is_some() {
+            Method::OptimisedTwice
+        } else if of(Method::Saturating).next().is_some() && of(Method::Saturating).all(saturates) {
+            Method::Saturating
+        } else {
+            Method::OptimisedOnce
+        };
+        // The commonest, so that one odd server takes it from no other. Release 0.5's servers follow none.
+        let libraries = |platform: &String| Self::of_platform(bundle, platform).libraries;
+        let current = servers.iter().filter(|it| Method::of_server(it) == Method::OptimisedOnce);
+        let mut counts = BTreeMap::<_, (usize, usize)>::new();
+        current.for_each(|it| counts.entry(libraries(it)).or_default().0 += 1);
+        of(Method::OptimisedOnce).for_each(|it| counts.entry(libraries(it)).or_default().1 += 1);
+        let commonest = counts.into_iter().max_by_key(|it| it.1).and_then(|it| it.0);
+        let others = Vec::from_iter(servers.iter().map(|it| Processor::of(it)));
+        Self {
+            processor: Processor::of(own).shared_with(&others),
+            libraries: of_0_6.map_or(commonest, libraries),
+            plan: None,
+            method,
+            is_proposal: true,
+        }
     }
 
     /// Whether a server that computes as `own` runs the same code on the model: the same runtime with
     /// the same instructions, or our own kernels from the same plan.
     pub fn allows(&self, own: &Self) -> bool {
-        self.processor == own.processor && (self.is_proposal || self.libraries == own.libraries)
+        self.processor == own.processor && !self.has_other_libraries_than(own)
             || self.plan.is_some() && self.plan == own.plan
+    }
+
+    pub fn has_other_libraries_than(&self, own: &Self) -> bool {
+        self.libraries.is_some() && self.libraries != own.libraries
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const OF_0_5: &str = "; aligned inputs";
+
+    fn platform(sets: &str, glibc: u8, release: &str) -> String {
+        format!("x86_64 amd {sets}; L2 512 KiB; glibc {glibc}; ORT; Cpu x1{release}")
+    }
+
+    /// By the first of these servers.
+    fn proposal(servers: &[String]) -> (Method, Option<String>) {
+        let bundle = Bundle::open(concat!(env!("CARGO_MANIFEST_DIR"), "/../../demo/bundles/1"));
+        let proposal = Precedent::proposal(&bundle.unwrap(), &servers[0], servers, servers);
+        (proposal.method, proposal.libraries)
+    }
+
+    #[test]
+    fn one_odd_server_does_not_propose_its_own_libraries() {
+        let servers = [9, 1, 1].map(|glibc| platform("avx2", glibc, Method::MARK));
+        assert_eq!(proposal(&servers), (Method::OptimisedOnce, Some("glibc 1; ORT".into())));
+    }
+
+    #[test]
+    fn a_proposal_follows_the_servers_that_are_still_to_be_upgraded() {
+        let (own, libraries) = (platform("avx2", 2, Method::MARK), |it: &str| Some(it.into()));
+        let beside =
+            |sets, release| proposal(&[own.clone(), own.clone(), platform(sets, 1, release)]);
+        assert_eq!(beside("avx2", ""), (Method::OptimisedTwice, libraries("glibc 1; ORT")));
+        assert_eq!(beside("avx2", OF_0_5), (Method::Saturating, libraries("glibc 2; ORT")));
+        assert_eq!(beside("avx2 avxvnni", OF_0_5).0, Method::OptimisedOnce);
     }
 }

@@ -4,7 +4,7 @@ use anyhow::{Context, Result, ensure};
 use prost::Message;
 use tailcut_core::Role;
 
-use super::Outcome;
+use super::{Method, Outcome};
 use crate::{Bundle, Output, Processor};
 
 #[derive(Clone, PartialEq, Message)]
@@ -18,7 +18,7 @@ pub struct KnownAnswers {
     pub(super) answers: Vec<Known>,
     /// Servers of release 0.5 saturate unless this is set.
     #[prost(bool, tag = 4)]
-    avoids_saturation: bool,
+    pub(super) avoids_saturation: bool,
     /// No server may do without reproducing them. Releases before 0.6 promised less.
     #[prost(bool, tag = 5)]
     pub are_binding: bool,
@@ -38,6 +38,22 @@ pub struct KnownAnswers {
     /// They were computed with the libraries of one of those servers.
     #[prost(bool, tag = 11)]
     pub have_their_libraries: bool,
+    /// Neither is set by release 0.6. See [`Self::method`].
+    #[prost(bool, tag = 12)]
+    is_optimised_once: bool,
+    #[prost(bool, tag = 13)]
+    has_saturated: bool,
+    /// Whether release 0.6 is [shut out](Self::shut_out_release_0_6), and the trace if so.
+    #[prost(bool, tag = 14)]
+    pub differ_in_0_6: bool,
+    #[prost(fixed64, optional, tag = 15)]
+    hidden_trace: Option<u64>,
+    /// The name that `--compute-as` gave, if they were recorded with it.
+    #[prost(string, optional, tag = 16)]
+    pub compute_as: Option<String>,
+    /// How many of the version's went before. Each has its own precedent, even if their bits are the same.
+    #[prost(uint32, tag = 17)]
+    pub serial: u32,
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -90,20 +106,43 @@ impl Known {
 }
 
 impl KnownAnswers {
+    /// The hint of a server that misses them by more than another processor can explain.
+    pub const ONE_IS_FAULTY: &str = "this machine or the one that recorded them is faulty: if other \
+        servers load it, replace this one, and if none does, run `tailcut deploy` again on another";
+
     /// They have no trace yet.
     pub fn new(bundle: &Bundle, platform: String, answers: Vec<Known>) -> Self {
         Self {
             digest: bundle.digest_hex().into(),
             recorder: Recorder { platform, saturates: false },
             answers,
-            avoids_saturation: bundle.graph(Role::Model).rounds_coarsely,
+            avoids_saturation: bundle.graph(Role::Model).rounds_coarsely
+                || bundle.graph(Role::Model).has_bytes,
             are_binding: true,
-            trace: None,
-            would_saturate: false,
-            plan: None,
-            have_their_processor: false,
-            have_their_libraries: false,
+            is_optimised_once: bundle.method() == Method::OptimisedOnce,
+            has_saturated: bundle.method() == Method::Saturating,
+            ..Self::default()
         }
+    }
+
+    /// The one that they were computed by, if they are binding.
+    pub fn method(&self) -> Method {
+        match (self.is_optimised_once, self.has_saturated) {
+            (true, _) => Method::OptimisedOnce,
+            (_, true) => Method::Saturating,
+            _ => Method::OptimisedTwice,
+        }
+    }
+
+    /// For a model of which release 0.6 makes another, even if no probe shows it. Its servers compare
+    /// their trace on any platform but the recorder's, so they are given one of each that none has.
+    pub fn shut_out_release_0_6(&mut self) {
+        self.recorder.platform += Method::MARK;
+        (self.differ_in_0_6, self.hidden_trace) = (true, self.trace.replace(0));
+    }
+
+    pub(super) fn true_trace(&self) -> Option<u64> {
+        if self.differ_in_0_6 { self.hidden_trace } else { self.trace }
     }
 
     pub fn to_bytes(&self) -> Vec<u8> {
@@ -137,12 +176,12 @@ impl KnownAnswers {
 
     /// Whether a sound machine of this platform is sure to give the very same bits.
     pub fn are_from(&self, bundle: &Bundle, platform: &str) -> bool {
-        self.recorder.platform == platform
+        self.platform() == platform
             && bundle.roles().all(|role| !self.may_have_saturated(bundle, role))
     }
 
     pub(super) fn platform(&self) -> &str {
-        &self.recorder.platform
+        self.recorder.platform.trim_end_matches(Method::MARK)
     }
 
     pub(super) fn may_have_saturated(&self, bundle: &Bundle, role: Role) -> bool {

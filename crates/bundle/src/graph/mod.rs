@@ -56,6 +56,8 @@ pub struct Graph {
     pub is_opaque: bool,
     /// It computes in 8 or 16 bits, where two processors can differ by a whole step.
     pub rounds_coarsely: bool,
+    /// It makes or reads quantised tensors. The runtime may then multiply integers, though the file has only floats' products.
+    pub has_bytes: bool,
     /// Some of its weights are in bf16.
     pub has_bf16: bool,
     /// Some operator may turn the last bit of a float into a real difference, as rounding, a
@@ -117,6 +119,7 @@ impl Graph {
             may_hang: nodes.iter().any(|node| is_opaque(node) || has_open_size(node)),
             is_opaque: nodes.iter().any(is_opaque),
             rounds_coarsely,
+            has_bytes: nodes.iter().any(|it| is_quantised(it) || it.operator.contains("Dequant")),
             has_bf16: weights().any(|it| it.element == onnx::BFLOAT16),
             has_steps: rounds_coarsely
                 || nodes.iter().any(is_opaque)
@@ -129,16 +132,32 @@ impl Graph {
 
 /// The tensors that go into a step and depend on the input's values, not merely on its shape.
 pub fn step_inputs(graph: &onnx::Graph) -> BTreeSet<&str> {
+    varying(graph).into_iter().filter(|it| !is_continuous(it.0)).flat_map(|it| it.1).collect()
+}
+
+/// The operators that compute with the input's values, by name. Any that the runtime fuses or drops shows here.
+pub fn computing_operators(graph: &onnx::Graph) -> Vec<(&str, usize)> {
+    const MOVING: [&str; 6] =
+        ["Flatten", "Identity", "Reshape", "Squeeze", "Transpose", "Unsqueeze"];
+    let nodes = varying(graph).into_iter().flat_map(|it| with_nested(std::slice::from_ref(it.0)));
+    let computing = nodes.filter(|it| !MOVING.contains(&&*it.operator));
+    let mut found = Vec::from_iter(computing.map(|it| (&*it.operator, it.inputs.len())));
+    found.sort_unstable();
+    found
+}
+
+/// Each node that reads tensors which depend on the input's values, with those tensors.
+fn varying(graph: &onnx::Graph) -> Vec<(&Node, Vec<&str>)> {
     let mut varying = BTreeSet::from_iter(graph.inputs.iter().map(|it| &*it.name));
     graph.initializers.iter().for_each(|it| _ = varying.remove(&*it.name));
-    let mut found = BTreeSet::new();
+    let mut found = Vec::new();
     for node in graph.nodes.iter().filter(|node| node.operator != "Shape") {
         // A branch or a loop may read any tensor of the graph around it.
         let read = with_nested(std::slice::from_ref(node)).into_iter().flat_map(|it| &it.inputs);
         let read = Vec::from_iter(read.map(String::as_str).filter(|it| varying.contains(it)));
         if !read.is_empty() {
             varying.extend(node.outputs.iter().map(String::as_str).filter(|it| !it.is_empty()));
-            found.extend(read.into_iter().filter(|_| !is_continuous(node)));
+            found.push((node, read));
         }
     }
     found

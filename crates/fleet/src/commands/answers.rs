@@ -1,9 +1,11 @@
 //! `tailcut record-answers`, but for running the model.
 
+use std::fs;
 use std::path::Path;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use tailcut_bundle::Bundle;
+use tailcut_bundle::answers::KnownAnswers;
 
 use super::common::block_on;
 use super::durable::{catch_up, refusal};
@@ -15,7 +17,7 @@ use crate::store::{Address, Store, StoreArgs};
 #[group(skip)]
 pub struct Args {
     /// If the model has a step, its scores may change, and it pauses on the servers where they do
-    /// [default: each version that has no known answers, or those of a release before 0.6]
+    /// [default: each version that has no known answers, or outdated ones of an earlier release]
     #[arg(value_name = "MODEL[/VERSION]")]
     target: Option<String>,
     #[command(flatten)]
@@ -48,7 +50,8 @@ pub fn run(args: Args, record: impl Fn(&Bundle, &[String]) -> Result<Bundle>) ->
     let mut failed = Vec::new();
     for (model, version) in versions {
         let renewed = renew(&address, model, version, |stored| {
-            if target.is_none() && stored.answers().is_some_and(|it| it.are_binding) {
+            let are_current = |it: &KnownAnswers| it.are_binding && !it.method().may_alter(stored);
+            if target.is_none() && stored.answers().is_some_and(are_current) {
                 return Ok(None);
             }
             record(stored, &Report::platforms_of(model, &nodes)).map(Some)
@@ -114,24 +117,52 @@ async fn replace_entry(
     }
 }
 
-/// For a `deploy` of this bundle: the platforms of its servers. `None` if it is to keep the known
-/// answers that some of them serve by, since to deploy it again must not change its scores.
-pub fn servers_to_record_for(address: &Address, bundle: &Bundle) -> Result<Option<Vec<String>>> {
+/// What a `deploy` finds of its bundle's version.
+pub struct Found {
+    /// The bundle with its stored known answers, unless it has none or they are lost.
+    pub stored: Option<Bundle>,
+    /// Whether it keeps those, since to deploy it again must not change its scores. It does unless
+    /// no server has loaded the version, and one says that a faulty machine may have recorded them.
+    pub is_kept: bool,
+    /// The platforms of its servers.
+    pub servers: Vec<String>,
+}
+
+pub fn find(address: &Address, bundle: &Bundle) -> Result<Found> {
     block_on(async {
         let (store, manifest) = (address.open()?, bundle.manifest());
         let (models, nodes) = (Model::list(&*store).await?, Report::list(&*store).await?);
         let model = models.iter().find(|it| it.name == manifest.model);
-        let stored = model.and_then(|it| it.versions.get(&manifest.version));
-        if let Some(Version { digest, stored_in, answers: Some(answers), .. }) = stored
-            && nodes.iter().any(|it| it.is_server() && it.loaded.contains(digest))
-            && let Ok(bundles) =
-                BundleStore::open(&bundles::location(stored_in.as_deref(), address)?)
-            && bundles.fetch_answers(digest, answers, tempfile::tempdir()?.path()).await.is_ok()
+        let version = model.and_then(|it| it.versions.get(&manifest.version));
+        let mut stored = None;
+        if let Some(Version { digest, stored_in, answers: Some(answers), .. }) = version
+            && digest == bundle.digest_hex()
         {
-            return Ok(None);
+            let place = bundles::location(stored_in.as_deref(), address)?;
+            match fetch_answers(&place, bundle, answers).await {
+                Ok(answers) => stored = Some(bundle.clone().with_answers(answers)),
+                Err(error) => eprintln!(
+                    "warning: its known answers are lost, and new ones may change its scores: {error:#}"
+                ),
+            }
         }
-        Ok(Some(Report::platforms_of(&manifest.model, &nodes)))
+        let (digest, servers) = (bundle.digest_hex(), || nodes.iter().filter(|it| it.is_server()));
+        let is_refused = servers().any(|it| {
+            it.problems
+                .get(digest)
+                .is_some_and(|it| it.reason.contains(KnownAnswers::ONE_IS_FAULTY))
+        });
+        let is_kept =
+            stored.is_some() && (!is_refused || servers().any(|it| it.loaded.contains(digest)));
+        Ok(Found { stored, is_kept, servers: Report::platforms_of(&manifest.model, &nodes) })
     })
+}
+
+async fn fetch_answers(place: &str, bundle: &Bundle, sha256: &str) -> Result<KnownAnswers> {
+    let folder = tempfile::tempdir()?;
+    BundleStore::open(place)?.fetch_answers(bundle.digest_hex(), sha256, folder.path()).await?;
+    let file = fs::read_dir(&folder)?.next().context("nothing was fetched")??;
+    KnownAnswers::from_bytes(bundle, &fs::read(file.path())?)
 }
 
 /// It has no known answers if they are lost or damaged.

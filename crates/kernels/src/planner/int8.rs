@@ -3,6 +3,8 @@
 use anyhow::{Context, Result, bail, ensure};
 
 use super::operator::Operator;
+use super::oracle::constant;
+use super::pools::ROUNDS_OTHERWISE;
 use super::{Axes, Planner, QUANTISED, Value, readers};
 use crate::quantised::{
     Addition, Combine, Dense, Depthwise, Ending, Filter, Finish, Layout, Quantise, Quantiser,
@@ -103,7 +105,7 @@ impl<'a> Planner<'a> {
     pub(super) fn sum(&mut self, operator: &'a Operator, input: Value) -> Result<Value> {
         let addend = self.value(operator, 3)?;
         ensure!(addend.is_like(&input) && (4 * input.tensor.words).is_multiple_of(self.lanes));
-        Ok(self.combine(input, Some((self.layout(addend), addition(operator)?))))
+        Ok(self.combine(input, Some((self.layout(addend), self.addition(operator)?))))
     }
 
     pub(super) fn quantised_convolution(
@@ -205,7 +207,7 @@ impl<'a> Planner<'a> {
         let is_needed = addend == input || self.stored().any(is_needed);
         let output = if is_needed { self.allocate(addend, 1) } else { addend };
         Ok(Ending {
-            finish: Finish::Sum { zero, addend, is_addend_first, addition: addition(add)? },
+            finish: Finish::Sum { zero, addend, is_addend_first, addition: self.addition(add)? },
             output,
         })
     }
@@ -230,9 +232,18 @@ impl<'a> Planner<'a> {
         let words = filter.outputs().next_multiple_of(self.lanes) / 4;
         Value::of_bytes(filter.window.output(input, words), filter.outputs())
     }
-}
 
-fn addition(operator: &Operator) -> Result<Addition> {
-    Addition::new([operator.scale(1)?, operator.scale(4)?, operator.scale(6)?])
-        .context(OUT_OF_RANGE)
+    /// The runtime adds every pair of bytes, and must round as the kernels do.
+    fn addition(&self, operator: &Operator) -> Result<Addition> {
+        let addition = Addition::new([operator.scale(1)?, operator.scale(4)?, operator.scale(6)?])
+            .context(OUT_OF_RANGE)?;
+        let pairs = Vec::from_iter((0..=u16::MAX).map(u16::to_le_bytes));
+        let terms = [0, 3].into_iter().enumerate().map(|(side, number)| {
+            let bytes = Vec::from_iter(pairs.iter().map(|it| it[side]));
+            constant(operator.input(number).unwrap_or_default(), &[pairs.len()], &bytes)
+        });
+        let theirs = self.oracle.ask(std::slice::from_ref(operator), terms.collect())?;
+        ensure!(pairs.iter().map(|&[a, b]| addition.of(a, b)).eq(theirs), ROUNDS_OTHERWISE);
+        Ok(addition)
+    }
 }

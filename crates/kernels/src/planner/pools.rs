@@ -10,7 +10,7 @@ use super::{Axes, Planner, Value};
 use crate::quantised::{AveragePool, Combine, Excite, Mapped, Quantiser, Rounding, Scale, Squeeze};
 use crate::tensor::{Tensor, Window};
 
-const ROUNDS_OTHERWISE: &str = "the runtime rounds it in another way";
+pub(super) const ROUNDS_OTHERWISE: &str = "the runtime rounds it in another way";
 
 impl Planner<'_> {
     fn mapped(&self, Table { of, values }: &Table) -> Mapped {

@@ -42,6 +42,12 @@ impl Addition {
         (of_a.abs() + of_b.abs() < 1e6).then_some(Self { factors })
     }
 
+    /// What the kernels give for two bytes.
+    pub fn of(self, a: u8, b: u8) -> f32 {
+        let [of_a, of_b, constant] = self.factors.map(f32::from_bits);
+        of_a.mul_add(a.into(), of_b.mul_add(b.into(), constant)).round_ties_even().clamp(0.0, 255.0)
+    }
+
     /// Of two bytes as floats. The result is still to be clipped.
     #[inline(always)]
     pub(super) unsafe fn add<V: Vector>(self, a: V, b: V) -> V {

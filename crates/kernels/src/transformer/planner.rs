@@ -17,7 +17,7 @@ use super::product::{LARGEST_GROUP, Matrix, ROWS, sort_strips};
 use super::stem::MOST_PIXEL;
 use super::tables::Sizes;
 use super::{Encoder, Plan, Plans, fingerprint};
-use crate::planner::{Shape, head};
+use crate::planner::Shape;
 use crate::simd::{InstructionSet, PAIR, with_vector};
 
 /// The fingerprints' operators have had one meaning since.
@@ -43,11 +43,11 @@ struct Linear {
 }
 
 impl Encoder {
-    /// Splits a model into its encoder, and a model of all that follows that.
+    /// A model's encoder, and the tensor that it gives to the rest of the model.
     ///
     /// It is as `tailcut train` wrote it, and takes batches of these shapes. The error says why it is no
     /// such model.
-    pub fn split(file: Bytes, shapes: &[Shape], set: InstructionSet) -> Result<(Self, Vec<u8>)> {
+    pub fn split(file: Bytes, shapes: &[Shape], set: InstructionSet) -> Result<(Self, Port)> {
         ensure!(InstructionSet::available().any(|it| it == set) && !shapes.is_empty());
         let model = Model::decode(file.clone())?;
         let graph = model.graph.context("it has no graph")?;
@@ -102,14 +102,13 @@ impl Encoder {
         ensure!(model.opsets.iter().any(is_recent) && model.functions.is_empty());
         let (output_name, tokens) = (inputs.swap_remove(0), plans.for_each_shape[0].tokens());
         ensure!(plans.for_each_shape.iter().all(|it| it.tokens() == tokens));
-        // The runtime fuses the head's operators by what it knows of their shapes.
         let rows = input.shape().and_then(|it| it.first().copied()).filter(|_| !is_of_groups);
         let shape = [rows.unwrap_or(0), tokens as i64, width as i64];
-        let head = head::after(&file, &Port::new(&output_name, onnx::FLOAT, &shape))?;
+        let port = Port::new(&output_name, onnx::FLOAT, &shape);
         // SAFETY: the processor has that instruction set.
         let blocks: std::io::Result<Blocks> =
             with_vector!(set, |V| unsafe { Blocks::new::<V>(packed) });
-        Ok((Self { checksum: plans.checksum(), plans, output_name, blocks: blocks? }, head))
+        Ok((Self { checksum: plans.checksum(), plans, output_name, blocks: blocks? }, port))
     }
 }
 

@@ -13,12 +13,14 @@ use prost::Message;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64;
 use rustix::process::{Signal, set_parent_process_death_signal};
-use tailcut_bundle::answers::{Answer, COUNT, Known, KnownAnswers, Precedent, pixel_count, record};
+use tailcut_bundle::answers::{
+    Answer, COUNT, Known, KnownAnswers, Method, Precedent, pixel_count, record,
+};
 use tailcut_bundle::onnx::Model;
 use tailcut_bundle::{Bundle, Processor};
 use tailcut_core::{Code, Role};
 
-use crate::runtime::{plan, trace};
+use crate::runtime::{is_altered_by_0_6, plan, trace};
 use crate::{Alignment, Device, Runtime, imitate, processor, timing};
 
 pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(600);
@@ -35,23 +37,26 @@ pub struct Recorder {
     /// reproduce. That is about sixty inferences
     #[arg(long, value_name = "SECONDS", default_value_t = DEFAULT_TIMEOUT.as_secs())]
     answers_timeout_s: u64,
-    /// Have all servers compute the version as this processor, `avx512`, `avx2` or `sse`, so that such servers
-    /// can join later [default: the oldest that its servers have now]
+    /// Have all servers compute the version as this processor, so that such servers can join later. With
+    /// `servers`, it is the oldest that they have now [default: what the version has, or `servers`]
     // Keeps a fleet open to older machines. Unset, as AVX-512 then takes 1.06 to 1.24 times as long
     // for some float models. Set it if an autoscaler may add older machines (journal 3700).
-    #[arg(long, value_name = "PROCESSOR", value_parser = older_processor)]
-    compute_as: Option<Processor>,
+    #[arg(long, value_name = "PROCESSOR", value_parser = ["avx512", "avx2", "sse", OF_SERVERS])]
+    compute_as: Option<String>,
 }
 
-fn older_processor(name: &str) -> Result<Processor, &'static str> {
-    match name {
-        "avx512" => Ok(Processor::of(
-            "x86_64 sse4.1 avx f16c fma avx2 avx512f avx512bw avx512dq avx512vl avx512vnni",
-        )),
-        "avx2" => Ok(Processor::of("x86_64 sse4.1 avx f16c fma avx2")),
-        "sse" => Ok(Processor::of("x86_64 sse4.1")),
-        _ => Err("pass `avx512`, `avx2` or `sse`"),
-    }
+const OF_SERVERS: &str = "servers";
+const OLDER_PROCESSORS: [(&str, &str); 3] = [
+    ("avx512", "x86_64 sse4.1 avx f16c fma avx2 avx512f avx512bw avx512dq avx512vl avx512vnni"),
+    ("avx2", "x86_64 sse4.1 avx f16c fma avx2"),
+    ("sse", "x86_64 sse4.1"),
+];
+
+/// The `--compute-as` that they were recorded with. Release 0.6 stored only what came of it.
+fn asked_for(answers: &KnownAnswers) -> Option<&str> {
+    let may_have_asked = answers.have_their_processor && answers.method() == Method::OptimisedTwice;
+    let named = OLDER_PROCESSORS.iter().find(|it| Processor::of(it.1) == answers.processor());
+    answers.compute_as.as_deref().or(named.filter(|_| may_have_asked).map(|it| it.0))
 }
 
 /// The flags of `tailcut deploy`.
@@ -64,22 +69,37 @@ pub struct Args {
     /// has are kept. With none, a server that is wrong from its start answers until a spot check finds it
     // Lets a machine without the runtime or the memory deploy a bundle. Off, as servers are then
     // held only to their own first outputs. Use it only if no machine can record them (journal 1220).
-    #[arg(long)]
+    #[arg(long, conflicts_with = "compute_as")]
     no_known_answers: bool,
 }
 
 impl Args {
-    /// See [`Recorder::record`].
+    /// See [`Recorder::record`]. The same bundle may be `stored` with known answers already.
     pub fn record(
         &self,
         bundle: Bundle,
+        stored: Option<&Bundle>,
         servers: &[String],
         notes: &mut Vec<String>,
     ) -> Result<(Bundle, Option<Duration>)> {
         if self.no_known_answers {
             return Ok((bundle, None));
         }
-        self.recorder.record(&bundle, servers, notes)
+        self.recorder.record(stored.unwrap_or(&bundle), servers, notes)
+    }
+
+    /// For a version that keeps the known answers which it has `stored`, and so its scores.
+    pub fn check_kept(&self, stored: &Bundle) -> Result<()> {
+        let (kept, manifest) = (stored.answers().and_then(asked_for), stored.manifest());
+        match self.recorder.compute_as.as_deref() {
+            Some(asked) if asked != kept.unwrap_or(OF_SERVERS) => bail!(
+                "this version is deployed already, and `--compute-as {asked}` could change its scores, \
+                 so nothing was stored\nhint: run `tailcut record-answers {}/{} --compute-as {asked}`",
+                manifest.model,
+                manifest.version
+            ),
+            _ => Ok(()),
+        }
     }
 }
 
@@ -100,7 +120,10 @@ impl Recorder {
     ) -> Result<(Bundle, Option<Duration>)> {
         let timeout = Duration::from_secs(self.answers_timeout_s);
         let servers = Vec::from_iter(servers.iter().map(|it| Precedent::of_platform(bundle, it)));
-        let processors = || servers.iter().map(|it| &it.processor).chain(&self.compute_as);
+        let asked = self.compute_as.as_deref().or(bundle.answers().and_then(asked_for));
+        let asked = OLDER_PROCESSORS.iter().find(|it| Some(it.0) == asked);
+        let wanted = asked.map(|it| Processor::of(it.1));
+        let processors = || servers.iter().map(|it| &it.processor).chain(&wanted);
         let shared = processor().shared_with(processors());
         let read = |bytes: Vec<u8>| {
             let (nanos, answers) = bytes.split_first_chunk().context("it wrote nothing")?;
@@ -116,7 +139,9 @@ impl Recorder {
              give it a longer `--answers-timeout-s`, or else deploy with `--no-known-answers`"
                 )
             })?;
-        if let Some(wanted) = &self.compute_as {
+        answers.serial = bundle.answers().map_or(0, |it| it.serial + 1);
+        answers.compute_as = asked.map(|it| it.0.into());
+        if let Some(wanted) = &wanted {
             ensure!(
                 wanted.covers(&answers.processor()) && processor().covers(wanted),
                 "this machine cannot compute as {wanted}, so nothing was stored\n\
@@ -178,7 +203,10 @@ pub fn run_recorder(args: RecorderArgs) -> Result<()> {
         eprintln!("warning: some servers may be unable to reproduce its known answers: {error}");
     }
     let bundle = Bundle::open(args.bundle)?;
-    let (answers, mut took) = record_here(&bundle, Device::ONE_CORE, limit, &|_| ())?;
+    let (mut answers, mut took) = record_here(&bundle, Device::ONE_CORE, limit, &|_| ())?;
+    if !bundle.is_random(Role::Model) && is_altered_by_0_6(&bundle, &answers)? {
+        answers.shut_out_release_0_6();
+    }
     if let Ok(mut runtime) = timing::on_kernels(&bundle) {
         took = timing::of_model(&bundle, &mut runtime)?;
     } else if let count @ 1.. = dequantised_convolutions(&bundle)? {
@@ -198,7 +226,7 @@ fn dequantised_convolutions(bundle: &Bundle) -> Result<usize> {
     if !(facts.rounds_coarsely && facts.is_convolutional) {
         return Ok(0);
     }
-    let optimised = Bytes::from(Device::ONE_CORE.optimised(bundle)?);
+    let optimised = Bytes::from(Device::ONE_CORE.optimised(bundle, Role::Model)?);
     let nodes = Model::decode(optimised)?.graph.unwrap_or_default().nodes;
     let of = |operator| nodes.iter().filter(move |it| it.operator == operator);
     let weights = of("Conv").filter_map(|it| it.inputs.get(1));
@@ -213,6 +241,11 @@ pub fn record_here(
     limit: Duration,
     announce: &dyn Fn(Option<Role>),
 ) -> Result<(KnownAnswers, Duration)> {
+    let would_saturate = device.without_saturation(bundle, Role::Model)?.is_some();
+    // Release 0.5 computed every other model as it is, and so may our kernels.
+    let is_as_it_is = bundle.method() == Method::Saturating && !would_saturate;
+    let bundle =
+        &bundle.clone().with_method(if is_as_it_is { Method::default() } else { bundle.method() });
     let run_within = |runtime: &mut Runtime, limit, role, input: &[u8]| {
         announce(Some(role));
         runtime.run_within(limit, role, input)
@@ -249,11 +282,11 @@ pub fn record_here(
     ensure!(is_whole || runtime.may_change_itself(), "its weights have changed in memory");
     drop(runtime);
     announce(None);
-    answers.would_saturate = device.without_saturation(bundle, Role::Model)?.is_some();
+    answers.would_saturate = would_saturate;
     if bundle.has_steps(Role::Model) && !bundle.is_random(Role::Model) {
         answers.plan = plan(bundle, device);
         announce(None);
-        let optimised = Bytes::from(device.optimised(bundle)?);
+        let optimised = Bytes::from(device.optimised(bundle, Role::Model)?);
         let answered = probes[..COUNT].iter().filter(|it| it.outcome.output().is_some());
         let inputs = answered.map(|it| &it.input[..]);
         answers.trace = Some(trace(bundle, (device, optimised), inputs)?);

@@ -17,14 +17,14 @@ use ort::session::Session;
 use ort::value::TensorElementType::{Bfloat16, Float32};
 use prost::Message;
 use tailcut_bundle::onnx::{Model, Node, Opset};
-use tailcut_bundle::{Bundle, sha256};
+use tailcut_bundle::{Bundle, computing_operators, sha256};
 use tailcut_core::Role;
 use tailcut_kernels::bf16::{BLOCK, Product};
 
-use super::Device;
 use super::kernels::{is_chosen, probe};
 use super::rewriting::replace_nodes;
 use super::seal::Seal;
+use super::{Device, Onnx};
 use crate::library;
 
 /// The tensors of one product have this in their names, and then its number.
@@ -42,18 +42,24 @@ pub fn open(bundle: &Bundle, role: Role, device: Device) -> Result<(Session, Sea
     // The runtime adds a new domain to a table of the whole process, which it looks at with no lock.
     static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
     let _turn = ONE_AT_A_TIME.lock().unwrap();
-    let (environment, standard) =
-        (library::environment()?, Bytes::from(device.read(bundle, role)?));
+    let (environment, standard) = (library::environment()?, device.read(bundle, role)?);
+    ensure!(!standard.is_optimised, "it has products in int8 too");
+    let standard = Bytes::from(standard.bytes);
     let ours = with_our_operator(standard.clone())?;
-    let expected =
-        probe(bundle, &[role], None, &mut Device::ONE_CORE.open(environment, &standard)?)?;
-    drop(standard);
+    let (mut whole, optimised) =
+        Device::ONE_CORE.optimise(environment, Onnx::as_given(standard.into()))?;
+    let expected = probe(bundle, &[role], None, &mut whole)?;
+    drop(whole);
     let builder = || {
         let operator = Bf16Product { threads: device.inference_threads.get() };
         Ok(device
-            .builder(environment)?
+            .builder(environment, false)?
             .with_operators(OperatorDomain::new(DOMAIN)?.add(operator)?)?)
     };
+    // The runtime knows less of our operator's shapes, and the next rounding would hide another order of sums.
+    let others = other_operators(optimised()?)?;
+    let (_, optimised) = Device::optimise_by(builder()?, ours.clone())?;
+    ensure!(other_operators(optimised()?)? == others, "the runtime fuses the rest of it otherwise");
     let mut sealed = Device::seal_by(builder, ours)?;
     ensure!(probe(bundle, &[role], None, &mut sealed.0)? == expected, "they give other bits");
     Ok(sealed)
@@ -67,6 +73,15 @@ fn place(name: &str) -> Option<(&str, &str)> {
 /// The product that it is part of. The node that gives a product its input is not.
 fn product_of(node: &Node) -> Option<(&str, &str)> {
     place(node.outputs.first()?).filter(|it| it.1 != "input")
+}
+
+/// Those of an optimised model that compute, and are no part of a product.
+fn other_operators(model: Vec<u8>) -> Result<Vec<(String, usize)>> {
+    let mut graph = Model::decode(Bytes::from(model))?.graph.context("it has no graph")?;
+    for node in graph.nodes.iter_mut().filter(|it| product_of(it).is_some()) {
+        node.operator = "Identity".into();
+    }
+    Ok(computing_operators(&graph).into_iter().map(|it| (it.0.into(), it.1)).collect())
 }
 
 fn with_our_operator(model: Bytes) -> Result<Vec<u8>> {

@@ -14,6 +14,7 @@ use ort::session::Session;
 use ort::session::builder::{GraphOptimizationLevel, SessionBuilder};
 use rustix::fs::{MemfdFlags, memfd_create};
 use tailcut_bundle::Bundle;
+use tailcut_bundle::answers::Method;
 use tailcut_core::Role;
 
 use super::platform::{libraries, processor, processor_in_words};
@@ -50,6 +51,27 @@ pub enum Provider {
     Openvino,
 }
 
+/// A model to open. A second optimisation can make another model of it, so it says whether it has had one.
+pub(crate) struct Onnx {
+    pub bytes: Vec<u8>,
+    pub is_optimised: bool,
+}
+
+impl Onnx {
+    pub fn as_given(bytes: Vec<u8>) -> Self {
+        Self { bytes, is_optimised: false }
+    }
+
+    pub fn optimised(bytes: Vec<u8>) -> Self {
+        Self { bytes, is_optimised: true }
+    }
+
+    /// All or part of the bundle's optimised graph, which its method may optimise again.
+    pub fn derived(bytes: Vec<u8>, bundle: &Bundle) -> Self {
+        Self { bytes, is_optimised: bundle.method() != Method::OptimisedTwice }
+    }
+}
+
 impl Device {
     /// What defines a version's outputs. It has no pool of threads.
     pub const ONE_CORE: Self =
@@ -81,29 +103,44 @@ impl Device {
 
     /// A model of the bundle, as this device is to run it. It is in memory, so that the bytes that were
     /// verified are the bytes that run.
-    pub(super) fn read(self, bundle: &Bundle, role: Role) -> Result<Vec<u8>> {
-        self.without_saturation(bundle, role)?.map_or_else(|| read(bundle, role), Ok)
+    pub(super) fn read(self, bundle: &Bundle, role: Role) -> Result<Onnx> {
+        let sums_are_exact = match bundle.method() {
+            Method::Saturating => false,
+            Method::OptimisedTwice => bundle.graph(role).rounds_coarsely,
+            Method::OptimisedOnce => true,
+        };
+        match sums_are_exact.then(|| self.without_saturation(bundle, role)).transpose()? {
+            Some(Some(exact)) => Ok(Onnx::derived(exact, bundle)),
+            _ => read(bundle, role),
+        }
     }
 
     /// The bundle's model as the runtime would run it here.
-    pub(crate) fn optimised(self, bundle: &Bundle) -> Result<Vec<u8>> {
-        let (_, optimised) =
-            self.optimise(library::environment()?, self.read(bundle, Role::Model)?)?;
+    pub(crate) fn optimised(self, bundle: &Bundle, role: Role) -> Result<Vec<u8>> {
+        self.optimised_from(self.read(bundle, role)?)
+    }
+
+    pub(super) fn optimised_from(self, onnx: Onnx) -> Result<Vec<u8>> {
+        let (_, optimised) = self.optimise(library::environment()?, onnx)?;
         Ok(optimised()?)
     }
 
-    /// `None` if that model cannot saturate here as it is.
+    /// The optimised model with exact sums. `None` if it cannot saturate here as it is.
     pub(crate) fn without_saturation(self, bundle: &Bundle, role: Role) -> Result<Option<Vec<u8>>> {
         let is_on_cpu = self.execution_provider == Provider::Cpu;
-        if !(is_on_cpu && bundle.graph(role).rounds_coarsely && processor().can_saturate()) {
+        if !(is_on_cpu && bundle.graph(role).has_bytes && processor().can_saturate()) {
             return Ok(None);
         }
-        let (_, optimised) = self.optimise(library::environment()?, read(bundle, role)?)?;
-        saturation::prevented(optimised()?)
+        saturation::prevented(self.optimised_from(read(bundle, role)?)?)
     }
 
+    /// For a model as its exporter wrote it.
     pub(crate) fn open(self, environment: &Environment, onnx: &[u8]) -> ort::Result<Session> {
-        self.builder(environment)?.commit_from_memory(onnx)
+        self.builder(environment, false)?.commit_from_memory(onnx)
+    }
+
+    pub(super) fn open_onnx(self, environment: &Environment, onnx: &Onnx) -> ort::Result<Session> {
+        self.builder(environment, onnx.is_optimised)?.commit_from_memory(&onnx.bytes)
     }
 
     /// Opens a session, with a seal on its weights if they are in this process's memory. `read` gives the
@@ -111,7 +148,7 @@ impl Device {
     pub(super) fn open_sealed(
         self,
         environment: &Environment,
-        read: &dyn Fn() -> Result<Vec<u8>>,
+        read: &dyn Fn() -> Result<Onnx>,
     ) -> Result<(Session, Seal)> {
         if self.execution_provider == Provider::Cpu {
             match self.seal(environment, read()?) {
@@ -121,11 +158,11 @@ impl Device {
                 }
             }
         }
-        Ok((self.open(environment, &read()?)?, Seal::default()))
+        Ok((self.open_onnx(environment, &read()?)?, Seal::default()))
     }
 
-    pub(super) fn seal(self, environment: &Environment, onnx: Vec<u8>) -> Result<(Session, Seal)> {
-        Self::seal_by(|| self.builder(environment), onnx)
+    pub(super) fn seal(self, environment: &Environment, onnx: Onnx) -> Result<(Session, Seal)> {
+        Self::seal_by(|| self.builder(environment, onnx.is_optimised), onnx.bytes)
     }
 
     /// ONNX Runtime takes every weight from our allocator only when it reads its own format. So we
@@ -162,15 +199,26 @@ impl Device {
     pub(super) fn optimise(
         self,
         environment: &Environment,
+        onnx: Onnx,
+    ) -> Result<(Session, impl FnOnce() -> io::Result<Vec<u8>>)> {
+        Self::optimise_by(self.builder(environment, onnx.is_optimised)?, onnx.bytes)
+    }
+
+    pub(super) fn optimise_by(
+        builder: SessionBuilder,
         onnx: Vec<u8>,
     ) -> Result<(Session, impl FnOnce() -> io::Result<Vec<u8>>)> {
         let optimised = in_memory(Vec::new())?;
-        let builder = self.builder(environment)?.with_optimized_model_path(path_of(&optimised));
+        let builder = builder.with_optimized_model_path(path_of(&optimised));
         let session = commit(builder.map_err(ort::Error::<()>::from)?, in_memory(onnx)?)?;
         Ok((session, move || fs::read(path_of(&optimised))))
     }
 
-    pub(super) fn builder(self, environment: &Environment) -> ort::Result<SessionBuilder> {
+    pub(super) fn builder(
+        self,
+        environment: &Environment,
+        is_optimised: bool,
+    ) -> ort::Result<SessionBuilder> {
         let threads = self.inference_threads.get();
         let provider = match self.execution_provider {
             Provider::Cpu => None,
@@ -179,8 +227,13 @@ impl Device {
             Provider::Tensorrt => Some(ep::TensorRT::default().build()),
             Provider::Openvino => Some(ep::OpenVINO::default().with_num_threads(threads).build()),
         };
+        let level = if is_optimised {
+            GraphOptimizationLevel::Disable
+        } else {
+            GraphOptimizationLevel::All
+        };
         Ok(Session::builder(environment)?
-            .with_optimization_level(GraphOptimizationLevel::All)?
+            .with_optimization_level(level)?
             .with_intra_threads(threads)?
             .with_inter_threads(1)?
             // Threads spin between operators, but not for long: on a shared core that would hold up the
@@ -193,8 +246,9 @@ impl Device {
     }
 }
 
-fn read(bundle: &Bundle, role: Role) -> Result<Vec<u8>> {
+fn read(bundle: &Bundle, role: Role) -> Result<Onnx> {
     batch_norm::frozen(bundle.read_verified(FILES[usize::from(role.is_parity())])?)
+        .map(Onnx::as_given)
 }
 
 /// Lets go of the file as soon as it is parsed, which takes one copy of the model off a load's peak.

@@ -10,12 +10,12 @@ use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64;
 use tailcut_bundle::onnx::{self, Attribute, Graph, Model, Node, Opset, Port, Tensor};
 
-use super::Read;
 use super::seal::{Mask, Seal};
+use super::{Onnx, Read};
 
 /// Where each kind of operator has its generator. A dropout's is known only by its seed.
 pub fn masks(open: impl Fn(Read) -> Result<(Session, Seal)>, seeds: &[i64]) -> Result<Vec<Mask>> {
-    let (mut session, seal) = open(&|| Ok(model(seeds).encode_to_vec()))?;
+    let (mut session, seal) = open(&|| Ok(Onnx::as_given(model(seeds).encode_to_vec())))?;
     seal.changed_by_each(|| {
         session.run(Vec::<(&str, SessionInputValue)>::new())?;
         Ok(())

@@ -9,16 +9,18 @@ use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use ort::session::{RunOptions, Session, SessionInputValue};
 use rustix::time::{ClockId, clock_gettime};
-use tailcut_bundle::answers::stripes;
+use tailcut_bundle::answers::{Method, stripes};
 use tailcut_bundle::onnx::with_outputs;
 use tailcut_bundle::others::Element;
 use tailcut_bundle::{Bundle, Datatype, InputTensor, Output, floats};
 use tailcut_core::Role;
 use tailcut_kernels::crew::{Crew, Threads};
-use tailcut_kernels::{Encoder, Failure, Images, InstructionSet, Network, Shape};
+use tailcut_kernels::{Encoder, Failure, Images, InstructionSet, Network, Shape, head_after};
 
 use self::body::Body;
-use super::{Alignment, Device, FILES, Provider, Split, outputs, run_session, value};
+use super::{
+    Alignment, Device, FILES, Onnx, Provider, Split, outputs, run_session, unless_it_panics, value,
+};
 use crate::library;
 
 /// Of the probes that the two are compared on: noise, and stripes as wide as an image.
@@ -34,7 +36,7 @@ const CHOICE: &str = "TAILCUT_KERNELS";
 const NO_KERNELS: &str = "this processor has no kernels";
 
 /// Kernels that give the runtime's bits, the model of what follows them, and its outputs for the probes.
-type Compared = (Kernels, Vec<u8>, Vec<Output>);
+type Compared = (Kernels, Onnx, Vec<Output>);
 
 /// For the model, or for all sizes of the parity model.
 pub struct Kernels {
@@ -59,10 +61,8 @@ impl Kernels {
     pub fn open(bundle: &Bundle, role: Role, threads: usize) -> Result<Split> {
         ensure!(allows_kernels(), "{CHOICE} says so");
         let roles = Vec::from_iter(bundle.roles().filter(|it| it.is_parity() == role.is_parity()));
-        let (mut kernels, head, expected) = match bundle.graph(Role::Model).is_convolutional {
-            true => Self::of_convolutions(bundle, &roles, threads)?,
-            false => Self::of_transformer(bundle, &roles)?,
-        };
+        let (mut kernels, head, expected) =
+            Self::compared(bundle, &roles, threads, !is_chosen("always"))?;
         let mut head = Device::ONE_CORE.seal(library::environment()?, head)?;
         ensure!(
             probe(bundle, &roles, Some(&mut kernels), &mut head.0)? == expected,
@@ -71,23 +71,47 @@ impl Kernels {
         Ok((Some(kernels), head))
     }
 
+    /// What they leave of the model to the runtime, on a server where they are the quicker.
+    pub fn head(bundle: &Bundle) -> Result<Onnx> {
+        unless_it_panics(|| Ok(Self::compared(bundle, &[Role::Model], 1, false)?.1))
+    }
+
+    fn compared(bundle: &Bundle, roles: &[Role], threads: usize, races: bool) -> Result<Compared> {
+        ensure!(bundle.method() != Method::Saturating, "their sums do not saturate");
+        match bundle.graph(Role::Model).is_convolutional {
+            true => Self::of_convolutions(bundle, roles, threads, races),
+            false => Self::of_transformer(bundle, roles),
+        }
+    }
+
     /// No race is needed, since the runtime takes several times as long for this form.
     fn of_transformer(bundle: &Bundle, roles: &[Role]) -> Result<Compared> {
         let (role, graph, device) = (roles[0], bundle.graph(roles[0]), Device::ONE_CORE);
         ensure!(graph.rounds_coarsely && !graph.is_opaque, "it is no plain network in int8");
         let set = InstructionSet::available().next().context(NO_KERNELS)?;
         let shapes = roles.iter().map(|&it| shape(bundle, it)).collect::<Result<Vec<_>>>()?;
-        let file = bundle.read_verified(FILES[usize::from(role.is_parity())])?;
-        let (encoder, head) = Encoder::split(file.into(), &shapes, set)?;
-        let whole = with_outputs(device.read(bundle, role)?, &[encoder.output_name()]);
-        let mut whole = device.open(library::environment()?, &Bytes::from(whole))?;
+        let file = Bytes::from(bundle.read_verified(FILES[usize::from(role.is_parity())])?);
+        let (encoder, tokens) = Encoder::split(file.clone(), &shapes, set)?;
+        let older = (bundle.method() == Method::OptimisedTwice).then(|| head_after(&file, &tokens));
+        drop(file);
+        let optimised = Bytes::from(device.optimised(bundle, role)?);
+        let head = match older {
+            Some(head) => Onnx::as_given(head?),
+            None => Onnx::optimised(head_after(&optimised, &tokens)?),
+        };
+        let mut whole = open_with_output(optimised, encoder.output_name())?;
         // It is planned from the model's own file, so no runtime has a part in its arithmetic.
         let mut kernels = Self::new(Body::Transformer(encoder, None), 0, (bundle, role));
         let expected = kernels.compare_with(&mut whole, bundle, roles)?;
         Ok((kernels, head, expected))
     }
 
-    fn of_convolutions(bundle: &Bundle, roles: &[Role], threads: usize) -> Result<Compared> {
+    fn of_convolutions(
+        bundle: &Bundle,
+        roles: &[Role],
+        threads: usize,
+        races: bool,
+    ) -> Result<Compared> {
         // A parity model's only loop is over its members, or the kernels do not take it.
         ensure!(!bundle.graph(Role::Model).may_hang, "it is no plain convolutional network");
         let (role, graph) = (roles[0], bundle.graph(roles[0]));
@@ -103,7 +127,7 @@ impl Kernels {
         let (mut whole, optimised) = device.optimise(environment, device.read(bundle, role)?)?;
         let optimised = Bytes::from(optimised()?);
         let evaluate = |model: &[u8]| {
-            let mut session = device.open(environment, model)?;
+            let mut session = device.open_onnx(environment, &Onnx::optimised(model.into()))?;
             let given = session.run(Vec::<(&str, SessionInputValue)>::new())?;
             Ok(given[0].try_extract_tensor::<f32>()?.1.to_vec())
         };
@@ -114,16 +138,15 @@ impl Kernels {
             best.and_then(|it| split(it).ok()).map_or_else(|| split(narrowest), Ok)?;
         let expected = probe(bundle, roles, None, &mut whole)?;
         drop(whole);
-        let mut body =
-            device.open(environment, &with_outputs(optimised.into(), &[network.output_name()]))?;
+        let mut body = open_with_output(optimised, network.output_name())?;
         let mut kernels = Self::new(Body::Convolutions(network, None), identity, (bundle, role));
         kernels.compare_with(&mut body, bundle, roles)?;
         // Servers of any kind may share a model that they run all of, so no race may take that from them.
         ensure!(
-            kernels.give_all || is_chosen("always") || kernels.outrun(&mut body, bundle, role)?,
+            kernels.give_all || !races || kernels.outrun(&mut body, bundle, role)?,
             "the runtime is quicker"
         );
-        Ok((kernels, head, expected))
+        Ok((kernels, Onnx::derived(head, bundle), expected))
     }
 
     /// On the kernels' own output, since a head may give one answer for very different ones. It returns the
@@ -216,6 +239,12 @@ impl Kernels {
     }
 }
 
+/// It runs the very operators of the `optimised` model, and shows that tensor too.
+fn open_with_output(optimised: Bytes, name: &str) -> Result<Session> {
+    let model = Onnx::optimised(with_outputs(optimised.into(), &[name]));
+    Ok(Device::ONE_CORE.open_onnx(library::environment()?, &model)?)
+}
+
 /// Neighbours in time meet the same load, and a disturbance costs only one turn however long it is.
 fn wins_most_turns(mut turn: impl FnMut() -> Result<bool>) -> Result<bool> {
     let mut counts = [0; 2];
@@ -237,7 +266,8 @@ pub fn plan(bundle: &Bundle, device: Device) -> Option<u64> {
     // No other graph can end in our kernels, and opening them takes as long as a load.
     (device.execution_provider == Provider::Cpu && graph.rounds_coarsely && graph.is_convolutional)
         .then_some(())?;
-    let (kernels, _) = Kernels::open(bundle, Role::Model, device.inference_threads.get()).ok()?;
+    let open = || Kernels::open(bundle, Role::Model, device.inference_threads.get());
+    let (kernels, _) = unless_it_panics(open).ok()?;
     kernels.filter(|it| it.give_all).map(|it| it.identity)
 }
 

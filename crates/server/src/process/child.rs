@@ -139,7 +139,7 @@ fn open(order: &Load, files: Vec<OwnedFd>) -> Result<Bundle> {
     if !order.has_exact_answers {
         tailcut_runtime::check_arithmetic()?;
     }
-    Ok(bundle)
+    Ok(bundle.with_method(order.method))
 }
 
 fn record(

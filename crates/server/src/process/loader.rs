@@ -119,6 +119,7 @@ impl Loader {
             device,
             libraries: libraries()?,
             processor: job.processor.clone(),
+            method: bundle.method(),
             needs_kernels: device.execution_provider == Provider::Cpu
                 && bundle.own_answers().is_some_and(|it| it.plan.is_some()),
             has_exact_answers: bundle.own_answers() == bundle.answers()

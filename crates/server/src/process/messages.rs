@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use tailcut_bundle::answers::Method;
 use tailcut_bundle::{Processor, floats};
 use tailcut_core::Output;
 use tailcut_runtime::allowance::Refusal;
@@ -21,6 +22,7 @@ pub struct Load {
     pub libraries: String,
     /// The one to compute as.
     pub processor: Processor,
+    pub method: Method,
     /// The model may be admitted for its plan, and so must not be left to the runtime.
     pub needs_kernels: bool,
     /// Whether answers that were recorded on a sound machine will hold the model to the very bits.

@@ -6,17 +6,34 @@
 
 use std::collections::BTreeMap;
 use std::future::pending;
+use std::mem::replace;
+use std::time::Duration;
 
 use anyhow::{Context as _, Result};
+use serde::{Deserialize, Serialize};
 use tailcut_bundle::answers::Precedent;
 use tailcut_bundle::{Bundle, Processor};
 use tokio::sync::{Notify, watch};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
-use crate::backoff::Backoff;
+use crate::backoff::{Backoff, jittered};
 use crate::node::context::Context;
+use crate::records::checksum::Checksum;
 use crate::records::{Kind, Report, Version};
 use crate::store::{Section, Store};
+
+/// A server that has been reading the fleet for so long may have ended, and another takes its place.
+const LONGEST_TURN: Duration = Duration::from_secs(4);
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+
+/// What a precedent's key holds until it is set. Every server needs to know the fleet's processors, and
+/// if each read them that would cost the square of the fleet. So they take turns, and share what they find.
+#[derive(Default, Serialize, Deserialize)]
+struct Draft {
+    proposal: Option<Precedent>,
+    /// A random number, while some server is reading the fleet.
+    turn: Option<u64>,
+}
 
 /// The precedents that this node has seen in the store, by their keys. It can follow them while the store is down.
 #[derive(Default)]
@@ -31,30 +48,11 @@ impl Precedents {
         platform: &str,
         load: impl Fn(Precedent) -> Loaded,
     ) -> Result<()> {
-        let (store, key) = (&*context.session.store, key(version));
-        let shared = || async {
-            let nodes = Report::list(store).await?;
-            let platforms = Report::platforms_of(&bundle.manifest().model, &nodes);
-            let others = Vec::from_iter(platforms.iter().map(|it| Processor::of(it)));
-            anyhow::Ok(Processor::of(platform).shared_with(&others))
-        };
+        let key = key(version);
         let known = self.0.borrow().get(&key).cloned();
-        let mut held = match known {
-            None => parse(store.get(Section::Reports, &key).await?.as_deref()),
-            known => known,
-        };
-        let precedent = loop {
-            if let Some(precedent) = held {
-                break precedent;
-            }
-            let proposed = shared().await?;
-            load(Precedent::proposal(proposed.clone())).await?;
-            // An older server may have come during that load.
-            if shared().await?.covers(&proposed) {
-                let set = context.host.findings().borrow().precedents.get(&version.digest).cloned();
-                held =
-                    Some(propose(store, &key, &set.context("its load set no precedent")?).await?);
-            }
+        let precedent = match known {
+            Some(known) => known,
+            None => agree(context, (&key, bundle), platform, &load).await?,
         };
         self.0.send_modify(|it| _ = it.insert(key, precedent.clone()));
         load(precedent).await
@@ -93,19 +91,91 @@ impl Precedents {
     }
 }
 
-/// Returns the one that holds, which is ours if the store had none.
-async fn propose(store: &dyn Store, key: &str, ours: &Precedent) -> Result<Precedent> {
+/// The store's precedent. If it has none, this server loads the bundle by the proposal, and sets one.
+async fn agree<Loaded: Future<Output = Result<()>>>(
+    context: &Context,
+    (key, bundle): (&str, &Bundle),
+    platform: &str,
+    load: &impl Fn(Precedent) -> Loaded,
+) -> Result<Precedent> {
+    let (store, mut seen) = (&*context.session.store, (None, Instant::now()));
+    let (mut tried, mut loaded) = (None, Ok(()));
+    let swap =
+        async |old: Option<&str>, new: &str| store.swap(Section::Reports, key, old, new).await;
     loop {
         let stored = store.get(Section::Reports, key).await?;
         if let Some(held) = parse(stored.as_deref()) {
             return Ok(held);
         }
-        store.swap(Section::Reports, key, stored.as_deref(), &serde_json::to_string(ours)?).await?;
+        let Draft { proposal, turn } =
+            stored.as_deref().and_then(|it| Checksum::FIELD.read(it)).unwrap_or_default();
+        let ours = proposal.clone().map(|mut it| {
+            (it.processor, it.is_proposal) =
+                (Processor::of(platform).shared_with([&it.processor]), true);
+            it
+        });
+        if let Some(ours) = ours.filter(|it| Some(it) != tried.as_ref()) {
+            (loaded, tried) = (load(ours.clone()).await, Some(ours));
+            continue;
+        }
+        if turn != seen.0 {
+            seen = (turn, Instant::now());
+        }
+        if turn.is_some() && seen.1.elapsed() < LONGEST_TURN {
+            // Its holder renews the proposal, if that was to blame.
+            replace(&mut loaded, Ok(()))?;
+            sleep(jittered(LOOK_EVERY)).await;
+            continue;
+        }
+        let our_turn = Checksum::FIELD.write(&Draft { proposal, turn: Some(rand::random()) })?;
+        if !swap(stored.as_deref(), &our_turn).await? {
+            continue;
+        }
+        // Servers may have come or gone during our load.
+        let proposal = Some(proposal_for(store, bundle, platform).await?);
+        let is_as_tried = proposal == tried;
+        let next = if is_as_tried && loaded.is_ok() {
+            let set = context.host.findings().borrow().precedents.get(bundle.digest_hex()).cloned();
+            Checksum::FIELD.write(&set.context("its load set no precedent")?)?
+        } else {
+            Checksum::FIELD.write(&Draft { proposal, turn: None })?
+        };
+        // It is worth having even if our turn has run out, or a slow store would end every turn in vain.
+        let stored = store.get(Section::Reports, key).await?;
+        if parse(stored.as_deref()).is_none() {
+            swap(stored.as_deref(), &next).await?;
+        }
+        if is_as_tried {
+            replace(&mut loaded, Ok(()))?;
+        }
     }
 }
 
+async fn proposal_for(store: &dyn Store, bundle: &Bundle, platform: &str) -> Result<Precedent> {
+    let (mut nodes, model) = (Report::list(store).await?, &bundle.manifest().model);
+    let servers = Report::platforms_of(model, &nodes);
+    nodes.retain(|it| it.problems.get(bundle.digest_hex()).is_none_or(|it| !it.fatal));
+    Ok(Precedent::proposal(bundle, platform, &servers, &Report::platforms_of(model, &nodes)))
+}
+
+/// Returns the one that holds, which is ours if the store had none.
+async fn propose(store: &dyn Store, key: &str, ours: &Precedent) -> Result<Precedent> {
+    loop {
+        let stored = store.get(Section::Reports, key).await?;
+        // One of release 0.6 has no checksum, so it overrules nothing. That release's servers follow ours.
+        let is_sure = |held: &Precedent| {
+            held == ours || stored.as_ref().is_some_and(|it| it.contains(r#""checksum":"#))
+        };
+        if let Some(held) = parse(stored.as_deref()).filter(is_sure) {
+            return Ok(held);
+        }
+        store.swap(Section::Reports, key, stored.as_deref(), &Checksum::FIELD.write(ours)?).await?;
+    }
+}
+
+/// One that is damaged counts as lost.
 fn parse(stored: Option<&str>) -> Option<Precedent> {
-    serde_json::from_str(stored?).ok()
+    Checksum::FIELD.read(stored?)
 }
 
 /// In a secured store, servers may write only keys that start as theirs do.

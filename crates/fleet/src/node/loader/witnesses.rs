@@ -8,12 +8,14 @@ use std::future::pending;
 
 use anyhow::{Context as _, Result};
 use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
 use tailcut_bundle::Bundle;
 use tailcut_bundle::answers::Summary;
 use tokio::time::sleep;
 
 use crate::backoff::Backoff;
 use crate::node::context::Context;
+use crate::records::checksum::Checksum;
 use crate::records::{Findings, Kind, Report};
 use crate::store::{Section, Store};
 
@@ -97,8 +99,7 @@ pub async fn keep(context: &Context, bundle: &Bundle) {
 async fn testify(store: &dyn Store, digest: &str, ours: &Witness) -> Result<Vec<Witness>> {
     loop {
         let stored = store.get(Section::Reports, &key(digest)).await?;
-        let parsed = stored.as_ref().and_then(|it| serde_json::from_str(it).ok());
-        let mut all: Vec<Witness> = parsed.unwrap_or_default();
+        let mut all = stored.as_deref().map(parse).unwrap_or_default();
         let alike = Vec::from_iter(all.iter().filter(|it| it.outputs.agrees_with(&ours.outputs)));
         if alike.iter().any(|it| it.machine == ours.machine || it.machine != alike[0].machine) {
             return Ok(all);
@@ -111,13 +112,41 @@ async fn testify(store: &dyn Store, digest: &str, ours: &Witness) -> Result<Vec<
             all.remove(place);
         }
         all.push(ours.clone());
-        let json = serde_json::to_string(&all)?;
+        let json = to_json(&all)?;
         if store.swap(Section::Reports, &key(digest), stored.as_deref(), &json).await? {
             return Ok(all);
         }
     }
 }
 
+/// One that is damaged counts as lost.
+fn parse(json: &str) -> Vec<Witness> {
+    let each: Vec<&RawValue> = serde_json::from_str(json).unwrap_or_default();
+    each.iter().filter_map(|it| Checksum::FIELD.read(it.get())).collect()
+}
+
+fn to_json(witnesses: &[Witness]) -> Result<String> {
+    let each = witnesses.iter().map(|it| Checksum::FIELD.write(it));
+    Ok(format!("[{}]", each.collect::<Result<Vec<_>>>()?.join(",")))
+}
+
 fn key(digest: &str) -> String {
     format!("{}[witnesses]{digest}", Kind::Server.keys())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_flipped_bit_makes_a_machine_its_own_witness() {
+        let ours = Witness { machine: Some("one".into()), outputs: Summary::default() };
+        let stored = to_json(std::slice::from_ref(&ours)).unwrap();
+        assert_eq!(parse(&stored).len(), 1);
+        for bit in 0..8 * stored.len() {
+            let mut bytes = stored.clone().into_bytes();
+            bytes[bit / 8] ^= 1 << (bit % 8);
+            assert!(!ours.is_confirmed_by(&parse(&String::from_utf8_lossy(&bytes))), "{bit}");
+        }
+    }
 }

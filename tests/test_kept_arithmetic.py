@@ -1,0 +1,121 @@
+"""Only a command that names a version's arithmetic changes it."""
+
+import json
+
+import pytest
+
+import processors
+from fleets import TAILCUT, wait_until
+from nodes import ANY_PORT
+from test_known_answers import on
+from test_mixed_processors import another_release, one_answer, steep_in_the_dark
+from test_upgrade import RELEASE_0_6
+from wrong_servers import start, status, stop
+
+
+@pytest.fixture
+def model(nodes):
+    return steep_in_the_dark(nodes.folder / "fashion.onnx")
+
+
+def stored_answers(nodes) -> set[str]:
+    return {it.name for it in nodes.folder.glob("store/bundles/*/answers-*")}
+
+
+@pytest.mark.parametrize("flags", [[], ["--compute-as=sse"]], ids=["no flag", "the same flag"])
+def test_deploying_again_keeps_the_answers_of_a_version_that_no_server_has(nodes, model, flags):
+    on(nodes, processors.SSE)
+    nodes.run("deploy", model, "--compute-as=sse")
+    before = stored_answers(nodes)
+    assert not nodes.start("deploy", model, *flags, **on(nodes, processors.AVX2)).process.wait()
+    assert stored_answers(nodes) == before
+
+
+def test_deploy_refuses_a_processor_that_it_would_drop(nodes, model):
+    refused = nodes.run("deploy", model, "--compute-as=sse", "--no-known-answers", check=False)
+    assert refused.returncode and "--compute-as" in refused.stderr
+    nodes.run("deploy", model)
+    refused = nodes.run("deploy", model, "--compute-as=sse", check=False)
+    assert refused.returncode and "record-answers fashion/1 --compute-as sse" in refused.stderr
+
+
+@pytest.mark.parametrize("deployer", [TAILCUT, RELEASE_0_6], ids=["this", "0.6"])
+def test_new_answers_keep_the_processor_until_another_is_named(nodes, images, model, deployer):
+    older = on(nodes, processors.SSE)
+    nodes.run("deploy", model, "--compute-as=sse", program=deployer)
+    newer, frontend = start(nodes, "newer"), nodes.frontend()
+    before = one_answer(frontend, [newer], images // 32)
+    nodes.run("record-answers", "fashion")
+    stop(newer)
+    late = start(nodes, "older", **older)
+    assert one_answer(frontend, [late], images // 32) == before
+    stop(late)
+    newer = start(nodes, "newer")
+    nodes.run("record-answers", "fashion", "--compute-as=servers")
+    wait_until(lambda: newer.log.read_text().count("loaded version") == 2, "a second load")
+    assert one_answer(frontend, [newer], images // 32) != before
+
+
+def precedent(nodes):
+    [stored] = nodes.folder.glob("store/reports/*precedent*")
+    return stored
+
+
+def write_draft(nodes, **draft):
+    """A value's first line names its lease, and this has none."""
+    precedent(nodes).write_text("\n" + json.dumps(draft))
+
+
+def test_a_damaged_precedent_is_written_again_and_moves_no_server(nodes, model):
+    nodes.run("deploy", model)
+    server = start(nodes, "m")
+    whole = precedent(nodes).read_text()
+    precedent(nodes).write_text(whole.replace('"architecture":"', '"architecture":"y'))
+    wait_until(lambda: precedent(nodes).read_text() == whole, "the precedent to be mended")
+    assert server.log.read_text().count("loaded version") == 1
+
+
+def test_a_server_takes_over_from_one_that_ended_while_it_chose_the_precedent(nodes, model):
+    nodes.run("deploy", model)
+    stop(start(nodes, "first"))
+    write_draft(nodes, proposal=None, turn=7)
+    start(nodes, "second")
+    assert "processor" in json.loads(precedent(nodes).read_text())
+
+
+def test_servers_follow_the_proposal_that_another_has_read_from_the_fleet(nodes, model):
+    """No server has its processor, so one that read the fleet for itself would not try it."""
+    nodes.run("deploy", model)
+    stop(start(nodes, "first", **on(nodes, processors.SSE)))
+    proposal = json.loads(precedent(nodes).read_text())
+    write_draft(nodes, proposal=proposal, turn=None)
+    assert "is computed as on SSE" in start(nodes, "second").log.read_text()
+    # It read the fleet before it set the precedent, and found that the older server had gone.
+    wait_until(lambda: "computed as" not in str(status(nodes)["warnings"]), "its own processor")
+    assert json.loads(precedent(nodes).read_text())["processor"] != proposal["processor"]
+
+
+def test_the_advice_for_other_libraries_covers_the_version_of_a_rollback_too(nodes, model):
+    nodes.run("deploy", model)
+    start(nodes, "usual")
+    odd = nodes.start("server", f"--listen={ANY_PORT}", **another_release(nodes))
+    odd.wait_for_log("or run `tailcut record-answers fashion` on")
+
+
+def test_new_answers_end_a_precedent_though_they_have_the_same_bits(nodes, model):
+    nodes.run("deploy", model)
+    odd = another_release(nodes)
+    stop(start(nodes, "odd", **odd))
+    nodes.run("record-answers", "fashion")
+    assert start(nodes, "usual").ready()
+
+
+def test_a_precedent_of_release_0_6_holds_for_this_one(nodes, images, model):
+    nodes.run("deploy", model, "--no-known-answers", program=RELEASE_0_6)
+    old, frontend = (
+        start(nodes, "m", program=RELEASE_0_6, **on(nodes, processors.SSE)),
+        nodes.frontend(),
+    )
+    before = one_answer(frontend, [old], images // 32)
+    stop(old)
+    assert one_answer(frontend, [start(nodes, "m")], images // 32) == before
