@@ -13,6 +13,7 @@ pub mod frontend;
 mod numerics;
 mod point;
 pub mod protocol;
+pub mod rumours;
 mod scaling;
 pub mod server;
 mod time;

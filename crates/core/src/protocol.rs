@@ -77,6 +77,21 @@ impl Fingerprint {
     }
 }
 
+/// An input that the model has failed on, as [nodes pass it on](crate::rumours).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Rumour {
+    pub input: Fingerprint,
+    /// How many links it has crossed.
+    pub hops: u8,
+}
+
+impl Rumour {
+    /// For a failure that we have seen ourselves.
+    pub fn of(input: Fingerprint) -> Self {
+        Self { input, hops: 0 }
+    }
+}
+
 /// Which of a bundle's two models a job runs. Any server takes either role.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Role {
@@ -265,6 +280,8 @@ pub enum ToServer<I> {
     Summons(Digest),
     /// The newest signed list of live bundles that the sender has. Only the fleet's code reads it.
     Epochs(Arc<[u8]>),
+    /// From the first on, which may be empty, the server tells of its own in [`Update::Failures`].
+    Failures(Arc<[Rumour]>),
 }
 
 /// What a server says of its arithmetic, before it offers any bundle.
@@ -426,6 +443,8 @@ pub enum Update<O> {
     Appeals(Digest, Arc<[u8]>),
     /// The newest [list](ToServer::Epochs) that the server has.
     Epochs(Arc<[u8]>),
+    /// See [`ToServer::Failures`].
+    Failures(Arc<[Rumour]>),
     /// Nothing has finished, but the server is alive.
     Heartbeat,
 }

@@ -13,6 +13,7 @@ use tailcut_bundle::others::MAX_OUTPUT_BYTES;
 use tailcut_core::protocol::{
     Class, DropReason, Load, RanOn, RecheckId, ToFrontend, ToServer, Update, Version,
 };
+use tailcut_core::rumours::Rumours;
 use tailcut_core::server::{Action, Event, PeerId, Rechecks, Server};
 use tailcut_core::{Digest, Output};
 use tailcut_fleet::{Announcement, Findings, Notice, Partners, Pushes, Withdrawn};
@@ -48,6 +49,7 @@ pub struct Driver {
     models: Vec<Arc<Model>>,
     fences: Fences,
     evidence: KeptEvidence,
+    rumours: Rumours,
     announcement: Option<Announcement>,
     /// Where each link comes from.
     addresses: BTreeMap<u64, SocketAddr>,
@@ -102,6 +104,7 @@ impl Driver {
             models: Vec::new(),
             fences: Fences::default(),
             evidence: KeptEvidence::default(),
+            rumours: Rumours::of_server(),
             announcement: None,
             addresses: BTreeMap::new(),
             processes: BTreeMap::new(),
@@ -193,6 +196,7 @@ impl Driver {
                     | ToServer::Summons(_)
                     | ToServer::Remember(..)
                     | ToServer::Forget(..)
+                    | ToServer::Failures(_)
                     | ToServer::Fence(..)
                     | ToServer::Lift(_),
                 ) if self.guests.contains(&peer) => {
@@ -238,6 +242,11 @@ impl Driver {
                     self.evidence.forget(input);
                     continue;
                 }
+                Heard::Message(peer, ToServer::Failures(rumours)) => {
+                    self.rumours.add_peer(peer);
+                    self.rumours.hear(rumours.iter().copied());
+                    continue;
+                }
                 Heard::Message(_, ToServer::Fence(bundle, id)) => {
                     self.fence(bundle, id);
                     continue;
@@ -271,6 +280,7 @@ impl Driver {
                     }
                     self.addresses.remove(&peer);
                     self.guests.remove(&peer);
+                    self.rumours.remove_peer(peer);
                     if let Some(process) = self.processes.remove(&peer).flatten()
                         && matches!(why, LinkError::Closed)
                     {
@@ -397,6 +407,7 @@ impl Driver {
             ToServer::Remember(bundle, input) => ToServer::Remember(bundle, input),
             ToServer::Summons(bundle) => ToServer::Summons(bundle),
             ToServer::Collect(tag) => ToServer::Collect(tag),
+            ToServer::Failures(rumours) => ToServer::Failures(rumours),
             ToServer::Ping => ToServer::Ping,
             ToServer::Run(job) => {
                 let model = self.models.iter().find(|model| model.can_run(&job)).cloned();
@@ -454,7 +465,16 @@ impl Driver {
         {
             self.links.send(peer.0, &message);
         }
-        let wake_at = [self.core.next_tick(), self.gate.end_turn()?, self.jobs.next_look()];
+        for (peer, rumours) in self.rumours.tell(|peer| self.links.backlog(peer), now()) {
+            let (load, update) = (Load::default(), Update::Failures(rumours));
+            self.links.send(peer, &ToFrontend::<Output> { load, update });
+        }
+        let wake_at = [
+            self.core.next_tick(),
+            self.rumours.next_tick(),
+            self.gate.end_turn()?,
+            self.jobs.next_look(),
+        ];
         self.links.end_turn(wake_at.into_iter().flatten().min())
     }
 }

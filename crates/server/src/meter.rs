@@ -36,6 +36,7 @@ pub fn count<I, O>(jobs: &mut JobCounts, action: &Action<I, O>) {
             | Update::Rechecking(_)
             | Update::FailedRecheck(..)
             | Update::Epochs(_)
+            | Update::Failures(_)
             | Update::Heartbeat => {}
         },
     }

@@ -14,7 +14,7 @@ use std::time::Duration;
 use bytes::{Buf, BufMut, Bytes};
 use tailcut_core::protocol::{
     Class, Cores, Dispute, DropReason, Job, JobId, Keep, Load, Opening, Passing, Priority, RanOn,
-    Recheck, RecheckId, Sharing, Tag, ToFrontend, ToServer, Update, Version,
+    Recheck, RecheckId, Rumour, Sharing, Tag, ToFrontend, ToServer, Update, Version,
 };
 use tailcut_core::{Digest, Fingerprint, Output, Role, SizeId, Time};
 
@@ -59,12 +59,17 @@ const FENCE: u8 = 54;
 const LIFT: u8 = 55;
 const CLASS_WITH_FILES: u8 = 56;
 const EPOCHS: u8 = 60;
+const FAILURES: u8 = 61;
 // Release 0.5 uses 70 to 72, but only where a server has offered to take reservations.
 const PING: u8 = 80;
 /// A reserved byte.
 const UNUSED: u8 = 0;
 
 impl<I: AsRef<[u8]>> Encode for ToServer<I> {
+    fn since(&self) -> Version {
+        if matches!(self, Self::Failures(_)) { Version::V8 } else { Version::OLDEST }
+    }
+
     fn encode(&self, version: Version, out: &mut Vec<u8>) {
         match self {
             Self::Run(job) => {
@@ -130,6 +135,7 @@ impl<I: AsRef<[u8]>> Encode for ToServer<I> {
                 out.put_u8(EPOCHS);
                 out.put_slice(list);
             }
+            Self::Failures(rumours) => put_failures(out, rumours),
             Self::Forget(bundle, input) => {
                 out.put_u8(FORGET);
                 out.put_slice(&bundle.0);
@@ -205,6 +211,7 @@ impl Decode for ToServer<Bytes> {
             FENCE => Self::Fence(get_digest(rest)?, RecheckId(rest.try_get_u64_le()?)),
             LIFT => Self::Lift(RecheckId(rest.try_get_u64_le()?)),
             EPOCHS => Self::Epochs(std::mem::take(rest).into()),
+            FAILURES => Self::Failures(get_failures(rest)),
             FORGET => Self::Forget(get_digest(rest)?, get_fingerprint(rest)?),
             REMEMBER => Self::Remember(get_digest(rest)?, std::mem::take(rest).into()),
             SUMMONS => Self::Summons(get_digest(rest)?),
@@ -220,6 +227,10 @@ impl Decode for ToServer<Bytes> {
 }
 
 impl Encode for ToFrontend<Output> {
+    fn since(&self) -> Version {
+        if matches!(self.update, Update::Failures(_)) { Version::V8 } else { Version::OLDEST }
+    }
+
     fn encode(&self, version: Version, out: &mut Vec<u8>) {
         let on_cpu = matches!(self.update, Update::Done { ran_on: RanOn::Cpu, .. });
         put_load(out, version, &self.load, on_cpu && version < Version::V7);
@@ -295,6 +306,7 @@ impl Encode for ToFrontend<Output> {
                 out.put_u8(EPOCHS);
                 out.put_slice(list);
             }
+            Update::Failures(rumours) => put_failures(out, rumours),
             Update::Heartbeat => out.put_u8(HEARTBEAT),
         }
     }
@@ -366,6 +378,7 @@ impl Decode for ToFrontend<Output> {
                 Update::FailedRecheck(get_digest(rest)?, RecheckId(rest.try_get_u64_le()?))
             }
             EPOCHS => Update::Epochs(std::mem::take(rest).into()),
+            FAILURES => Update::Failures(get_failures(rest)),
             HEARTBEAT => Update::Heartbeat,
             _ => return Err(LinkError::Malformed),
         };
@@ -391,6 +404,22 @@ fn put_dropped(out: &mut Vec<u8>, job: JobId, why: DropReason) {
         DropReason::Overran => 8,
         DropReason::Undecodable => 9,
     });
+}
+
+fn put_failures(out: &mut Vec<u8>, rumours: &[Rumour]) {
+    out.put_u8(FAILURES);
+    for Rumour { input, hops } in rumours {
+        out.put_u128_le(input.to_bits());
+        out.put_u8(*hops);
+    }
+}
+
+fn get_failures(rest: &mut &[u8]) -> Arc<[Rumour]> {
+    let rumour = |[bits @ .., hops]: [u8; 17]| Rumour {
+        input: Fingerprint::from_bits(u128::from_le_bytes(bits)),
+        hops,
+    };
+    get_chunks(rest).map(rumour).collect()
 }
 
 fn put_output(out: &mut Vec<u8>, output: &Output) {

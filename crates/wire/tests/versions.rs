@@ -270,6 +270,14 @@ fn messages_about_rechecks_keep_their_version_6_bytes() {
     );
 }
 
+#[test]
+fn failures_are_told_from_version_8_on() {
+    let rumours =
+        || [tailcut_core::protocol::Rumour { input: Fingerprint::from_bits(7), hops: 2 }].into();
+    pin(Version::V8, &[("3d SEVEN 02", Request::Failures(rumours()))]);
+    pin(Version::V8, &[("LOAD  3d SEVEN 02", reply(Update::Failures(rumours())))]);
+}
+
 fn reply(update: Update<Output>) -> Reply {
     Reply { update, ..old(HEARTBEAT) }
 }

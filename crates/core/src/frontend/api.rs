@@ -10,7 +10,7 @@ use super::servers::{Culprit, Disconnect, FailedRecheck, Ring, ServerInfo};
 use super::status::VersionStatus;
 use crate::collector::Claim;
 use crate::protocol::{LinkId, Priority, ToFrontend, ToServer};
-use crate::{Code, Fingerprint, SizeId, Time};
+use crate::{Code, SizeId, Time};
 
 /// Clients that trust each other. Where nobody is told apart, all are the default one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -102,9 +102,6 @@ pub struct Suspect {
     pub(super) crashed: Option<CrashedInput>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(super) struck: Option<StruckInput>,
-    /// The model raised an error on it, or gave NaN.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub(super) failed: Option<Fingerprint>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(super) culprit: Option<Culprit>,
 }

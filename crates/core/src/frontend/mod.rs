@@ -59,7 +59,7 @@ use crate::collector::{self, Collector};
 pub use crate::point::ServerId;
 use crate::protocol::{JobId, ToServer, Update};
 pub use crate::protocol::{LinkId, Priority};
-use crate::{Code, Digest, Role, Time};
+use crate::{Code, Digest, Fingerprint, Role, Time};
 
 /// One frontend. Call [`handle`](Self::handle), drain [`poll_action`](Self::poll_action), and
 /// sleep until the next event or [`next_tick`](Self::next_tick).
@@ -117,9 +117,6 @@ impl<C: Code, T> Frontend<C, T> {
                 tasks.checks.rechecks.review(&mut tasks.cx, now);
                 let crashed = suspects.iter().filter(|it| it.struck.is_none());
                 tasks.quarantine.hear(crashed.filter_map(|it| it.crashed), now);
-                tasks
-                    .quarantine
-                    .hear_failures(suspects.iter().filter_map(|it| it.failed).collect());
                 let struck = |it: &Suspect| it.struck.or(it.crashed.map(StruckInput::from_blame));
                 tasks.cx.cpu_only.hear(suspects.iter().filter_map(struck), now);
             }
@@ -144,10 +141,8 @@ impl<C: Code, T> Frontend<C, T> {
             crashed: Some(it.to_blame()),
             ..Suspect::default()
         };
-        let failed = |&it| Suspect { failed: Some(it), ..Suspect::default() };
         let culprit = |it| Suspect { culprit: Some(it), ..Suspect::default() };
         let mut suspects = Vec::from_iter(quarantine.to_share().iter().map(crashed));
-        suspects.extend(quarantine.failures_to_share().iter().map(failed));
         suspects.extend(cx.cpu_only.to_share().iter().map(struck));
         suspects.extend(checks.rechecks.to_share(&cx.servers).map(culprit));
         if suspects != self.shared {
@@ -214,6 +209,16 @@ impl<C: Code, T> Frontend<C, T> {
             };
             self.tasks.cx.actions.push_back(action);
         }
+    }
+
+    /// The inputs that the model has newly failed on here, for the driver to [spread](crate::rumours).
+    pub fn take_failures(&mut self) -> Vec<Fingerprint> {
+        self.tasks.quarantine.take_failures()
+    }
+
+    /// Those that it has failed on at other frontends.
+    pub fn hear_failures(&mut self, inputs: Vec<Fingerprint>) {
+        self.tasks.quarantine.hear_failures(inputs);
     }
 
     pub fn poll_action(&mut self) -> Option<Action<C, T>> {

@@ -7,12 +7,13 @@
 //! Inputs are passed as functions, so that none is hashed while there is none to compare it with.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
+use crate::rumours::Recent;
 use crate::{Fingerprint, Time};
 
 /// This many put an input in quarantine.
@@ -31,11 +32,7 @@ const MEMORY: Duration = Duration::from_secs(300);
 const HEARSAY: Duration = Duration::from_secs(10);
 /// Every frontend reads every other's list.
 const MOST_SHARED: usize = 32;
-/// However many inputs fail, the list of them is written no more often than this.
-const SHARE_FAILED_EVERY: Duration = Duration::from_secs(1);
 const MOST_CRASHED: usize = 4096;
-/// At least this many of the latest are remembered.
-const MOST_FAILED: usize = 32_768;
 
 /// What one frontend tells the others of an input. Nothing at all means that it has had an answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -60,13 +57,11 @@ pub enum Limit {
 #[derive(Default)]
 pub struct Quarantine {
     crashed: FxHashMap<Fingerprint, Record>,
-    /// The newer and the older. Neither expires, since they refuse no exact answer.
-    failed: [FxHashSet<Fingerprint>; 2],
-    /// The latest that our own jobs failed on.
-    failed_here: VecDeque<Fingerprint>,
-    shared_failed: Vec<Fingerprint>,
-    may_share_failed_at: Time,
-    heard_failed: FxHashSet<Fingerprint>,
+    /// These do not expire, since they refuse no exact answer.
+    failed: Recent,
+    /// Those that our own jobs have failed on since the last review, and before it.
+    failed_here: Vec<Fingerprint>,
+    failures_to_tell: Vec<Fingerprint>,
     hanging: BTreeMap<Fingerprint, u32>,
     heard: FxHashMap<Fingerprint, Heard>,
     /// The inputs that we have had an answer for, and another frontend still blames.
@@ -105,7 +100,7 @@ struct Heard {
 
 impl Quarantine {
     pub fn is_empty(&self) -> bool {
-        self.crashed.is_empty() && self.failed.iter().all(FxHashSet::is_empty)
+        self.crashed.is_empty() && self.failed.is_empty()
     }
 
     pub fn limit(&self, input: impl FnOnce() -> Fingerprint, now: Time) -> Limit {
@@ -162,7 +157,7 @@ impl Quarantine {
     }
 
     pub fn has_failed(&self, input: impl Fn() -> Fingerprint) -> bool {
-        self.failed.iter().any(|failed| !failed.is_empty() && failed.contains(&input()))
+        !self.failed.is_empty() && self.failed.contains(input())
     }
 
     /// How many inputs are being refused.
@@ -172,26 +167,17 @@ impl Quarantine {
 
     pub fn report_failure(&mut self, input: Fingerprint) {
         if !input.is_in_parity() {
-            self.remember_failure(input);
-            if !self.failed_here.contains(&input) {
-                self.failed_here.push_front(input);
-                self.failed_here.truncate(MOST_SHARED);
-            }
+            self.failed.insert(input);
+            self.failed_here.push(input);
         }
     }
 
-    /// Replaces the failures that the others share. One counts once, so that our answer outlasts it.
-    pub fn hear_failures(&mut self, inputs: FxHashSet<Fingerprint>) {
-        let before = std::mem::take(&mut self.heard_failed);
-        inputs.difference(&before).for_each(|&input| self.remember_failure(input));
-        self.heard_failed = inputs;
+    pub fn hear_failures(&mut self, inputs: Vec<Fingerprint>) {
+        inputs.into_iter().for_each(|input| self.failed.insert(input));
     }
 
-    fn remember_failure(&mut self, input: Fingerprint) {
-        if self.failed[0].len() >= MOST_FAILED {
-            self.failed[1] = std::mem::take(&mut self.failed[0]);
-        }
-        self.failed[0].insert(input);
+    pub fn take_failures(&mut self) -> Vec<Fingerprint> {
+        std::mem::take(&mut self.failures_to_tell)
     }
 
     /// For a job that was sent at this time.
@@ -212,8 +198,7 @@ impl Quarantine {
         if self.crashed.remove(&input).is_some() && self.heard.contains_key(&input) {
             self.has_news |= self.answered.insert(input);
         }
-        self.failed.iter_mut().for_each(|failed| _ = failed.remove(&input));
-        self.failed_here.retain(|&it| it != input);
+        self.failed.remove(input);
     }
 
     /// Replaces what the other frontends have shared. Each adds its own reports to the most that it
@@ -256,7 +241,7 @@ impl Quarantine {
 
     /// Whether a [`review`](Self::review) would change nothing for the other frontends.
     pub fn is_settled(&self) -> bool {
-        !self.has_news && self.shared.is_empty() && self.failed_here == self.shared_failed
+        !self.has_news && self.shared.is_empty() && self.failed_here.is_empty()
     }
 
     /// What other frontends should know, as of the last review.
@@ -264,16 +249,11 @@ impl Quarantine {
         &self.shared
     }
 
-    pub fn failures_to_share(&self) -> &[Fingerprint] {
-        &self.shared_failed
-    }
-
     /// Forgets what no longer matters, and draws up the list to share.
     pub fn review(&mut self, now: Time) {
-        if now >= self.may_share_failed_at && self.failed_here != self.shared_failed {
-            let failed = self.failed_here.clone().into();
-            (self.shared_failed, self.may_share_failed_at) = (failed, now + SHARE_FAILED_EVERY);
-        }
+        // One that another server has answered meanwhile was the first server's fault.
+        self.failures_to_tell
+            .extend(self.failed_here.drain(..).filter(|&it| self.failed.contains(it)));
         self.crashed.retain(|_, record| now - record.until < MEMORY - QUARANTINE);
         let mut ranked = Vec::from_iter(self.crashed.iter().map(|(&input, &it)| (input, it)));
         ranked.sort_unstable_by_key(|(input, it)| (Reverse((it.is_barred(now), it.until)), *input));

@@ -207,7 +207,8 @@ impl<I, O: Clone> Server<I, O> {
                     | ToServer::Summons(_)
                     | ToServer::Fence(..)
                     | ToServer::Lift(_)
-                    | ToServer::Epochs(_),
+                    | ToServer::Epochs(_)
+                    | ToServer::Failures(_),
                 ..
             } => {}
             Event::Serving(bundles) => {

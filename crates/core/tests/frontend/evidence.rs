@@ -309,8 +309,8 @@ fn an_input_that_has_failed_at_another_frontend_is_not_rebuilt_until_it_has_been
         first.tell(link, Update::Dropped { job: job.id, why: DropReason::Failed });
     }
     first.run_until(first.now_ms() + 200, &[]);
+    second.frontend.hear_failures(first.frontend.take_failures());
     let is_rebuilt = [(); 2].map(|()| {
-        second.handle(Event::Suspects(first.shared.clone()));
         hurry(second, 5, 1.0, 0).iter().for_each(|sent| second.complete(sent));
         matches!(second.outcomes.remove(&5), Some((Outcome::Rebuilt(_), _)))
     });
@@ -318,19 +318,20 @@ fn an_input_that_has_failed_at_another_frontend_is_not_rebuilt_until_it_has_been
 }
 
 #[test]
-fn a_flood_of_failing_inputs_changes_a_short_list_once_a_second() {
-    let (h, mut lists) = (&mut Harness::new(Policy::Plain, 4, 4), Vec::new());
+fn every_input_of_a_flood_that_fails_is_told_and_none_through_the_store() {
+    let (h, mut told) = (&mut Harness::new(Policy::Plain, 4, 4), Vec::new());
     for input in 0..300 {
         h.query(input);
         while let Some(Sent { link, job, .. }) = h.sent.pop() {
             h.tell(link, Update::Dropped { job: job.id, why: DropReason::Failed });
         }
         h.run_until(h.now_ms() + 10, &[]);
-        lists.push(h.shared.clone());
+        assert_eq!(h.shared, []);
     }
-    lists.dedup();
-    assert!(lists.len() <= 4, "{} lists in three seconds", lists.len());
-    assert_eq!(h.shared.len(), 32);
+    h.run_until(h.now_ms() + 200, &[]);
+    told.extend(h.frontend.take_failures());
+    told.dedup();
+    assert_eq!(told.len(), 300);
 }
 
 #[test]

@@ -30,6 +30,8 @@ pub struct Context {
     pub peers: watch::Sender<Peers>,
     /// The one that our record should have.
     pub quorum: watch::Sender<Quorum>,
+    /// How many other frontends have suspects in the store.
+    pub suspect_lists: watch::Sender<usize>,
     pub vouched: watch::Sender<Vouched>,
     /// What the host was last told.
     pub announced: watch::Sender<Announcement>,
@@ -61,6 +63,7 @@ impl Context {
             has_ring,
             peers,
             quorum,
+            suspect_lists: Default::default(),
             vouched,
             announced,
             first_loads,

@@ -102,7 +102,7 @@ impl Node {
         let dialer = args.store.dialer()?;
         let context = Context::new(session.clone(), host, dialer, registration.registered());
         let (declare, bundles) = watch::channel(Arc::default());
-        let (suspects, partners) = (context.host.suspects(), context.host.partners());
+        let ((share, suspects), partners) = (watch::channel(Vec::new()), context.host.partners());
         let (report, quorum) = (context.report.subscribe(), context.quorum.subscribe());
         let inputs = Inputs { report, bundles, quorum, suspects, partners: partners.clone() };
         let loader = Loader::new(context.clone(), address, Cache(args.cache()));
@@ -128,6 +128,8 @@ impl Node {
             apart.spawn(vital(votes::collect(context.clone())));
             run_until_dropped(apart, &stop)?;
             runtime.spawn(vital(sync::follow_servers(context.clone(), partners)));
+            let (own, writers) = (context.host.suspects(), context.suspect_lists.subscribe());
+            runtime.spawn(vital(super::suspects::pace(own, writers, share)));
             runtime.spawn(vital(membership::follow(context.clone())));
             let split_above = args.split_above.get();
             runtime.spawn(vital(Coordinator { context: context.clone(), split_above }.run()));

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use tailcut_core::frontend::Suspect;
 use tokio::sync::watch;
+use tokio::time::{Instant, sleep, sleep_until};
 
 use self::kinds::Kinds;
 use super::context::{Context, Peers, publish};
@@ -14,6 +15,13 @@ use crate::records::{FenceList, Lifts};
 use crate::store::Section;
 
 const RETRY_AFTER: Duration = Duration::from_secs(1);
+/// Frontends that all have suspects write their lists no more often than this between them.
+const WRITE_EVERY: Duration = Duration::from_millis(250);
+/// So few are never held up.
+const FREE_WRITERS: usize = 4;
+/// After reading the lists, a frontend rests this many times as long as that took.
+const REST_FACTOR: u32 = 50;
+const LONGEST_REST: Duration = Duration::from_secs(1);
 
 /// The list of fences as the store has it, and with all that the store has lost since we started.
 #[derive(Clone, Default, PartialEq)]
@@ -23,6 +31,28 @@ pub struct Known {
     pub kinds: Kinds,
 }
 
+/// Passes our list on `to` the store. Every frontend reads it there, so the more others have one, the
+/// less often it changes. The first change after a lull goes at once.
+pub async fn pace(
+    mut own: watch::Receiver<Vec<Suspect>>,
+    mut writers: watch::Receiver<usize>,
+    to: watch::Sender<Vec<Suspect>>,
+) {
+    let mut written = None;
+    while own.changed().await.is_ok() {
+        while let Some(written) = written {
+            let held_up = writers.borrow_and_update().saturating_sub(FREE_WRITERS);
+            tokio::select! {
+                biased;
+                () = sleep_until(written + WRITE_EVERY * held_up as u32) => break,
+                Ok(()) = writers.changed() => {}
+            }
+        }
+        to.send_replace(own.borrow_and_update().clone());
+        written = Some(Instant::now());
+    }
+}
+
 /// `known` is `None` until the store has been read, and its list is whole.
 pub async fn follow(context: Arc<Context>, known: watch::Sender<Option<Known>>) {
     let (store, own_key) = (&context.session.store, context.session.me.key());
@@ -30,10 +60,12 @@ pub async fn follow(context: Arc<Context>, known: watch::Sender<Option<Known>>) 
     let mut lifts = store.watch(Section::Metadata, Lifts::KEY);
     let mut news = tokio::try_join!(changes.changed(), lifts.changed()).map(drop);
     while news.is_ok() {
-        let view = changes.borrow_and_update().clone();
+        let (began, view) = (Instant::now(), changes.borrow_and_update().clone());
         let others = view.iter().filter(|(key, _)| **key != own_key);
         let lists = others.flat_map(|(_, json)| serde_json::from_str::<Vec<Suspect>>(json));
-        context.host.set_suspects(lists.flatten().collect());
+        let lists = Vec::from_iter(lists.filter(|it| !it.is_empty()));
+        publish(&context.suspect_lists, lists.len());
+        context.host.set_suspects(lists.concat());
 
         let (stored, last) = (FenceList::parse(&view), known.borrow().clone());
         let has_told = std::mem::replace(&mut was_damaged, stored.is_err());
@@ -46,6 +78,7 @@ pub async fn follow(context: Arc<Context>, known: watch::Sender<Option<Known>>) 
             last.iter().for_each(|it| whole.restore(&it.whole));
             publish(&known, Some(Known { stored, whole, kinds: Kinds::parse(&view) }));
         }
+        sleep(LONGEST_REST.min(REST_FACTOR * began.elapsed())).await;
         news = tokio::select! { it = changes.changed() => it, it = lifts.changed() => it };
     }
 }
@@ -80,11 +113,39 @@ pub async fn record_failures(
         has_told &= is_lacking;
         tokio::select! {
             // A write that is lost before the watch has shown it changes nothing that we see.
-            () = tokio::time::sleep(RETRY_AFTER), if is_lacking => {}
+            () = sleep(RETRY_AFTER), if is_lacking => {}
             Ok(()) = failed.changed() => {}
             Ok(()) = known.changed() => {}
             Ok(()) = peers.changed() => {}
             else => return,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How often a list that changes ten times a second is written in a minute.
+    async fn writes_among(writers: usize) -> usize {
+        let ((own, ours), (to, mut stored)) = (watch::channel(vec![]), watch::channel(vec![]));
+        tokio::spawn(pace(ours, watch::channel(writers).1, to));
+        let mut writes = 0;
+        for length in 1..=600 {
+            own.send_replace(vec![Suspect::default(); length]);
+            sleep(Duration::from_millis(100)).await;
+            writes += usize::from(stored.has_changed().unwrap());
+            assert!(!stored.borrow_and_update().is_empty(), "the first goes at once");
+        }
+        stored.wait_for(|it| it.len() == 600).await.unwrap();
+        writes
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_more_frontends_have_suspects_the_less_often_each_writes() {
+        assert_eq!(writes_among(FREE_WRITERS).await, 600);
+        for writers in [20, 200] {
+            assert!(writers * writes_among(writers).await <= 400, "{writers}");
         }
     }
 }

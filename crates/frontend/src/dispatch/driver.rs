@@ -13,7 +13,8 @@ use tailcut_core::frontend::{
     Action, Admitted, Answer, Cause, Config, Event, FailedRecheck, Frontend, LinkId, LoopLag, Miss,
     Query, Refusal, Ring, ServerId, Shares, Suspect, Tenant,
 };
-use tailcut_core::protocol::{Job, JobId, ToServer};
+use tailcut_core::protocol::{Job, JobId, Rumour, ToFrontend, ToServer, Update, Version};
+use tailcut_core::rumours::Rumours;
 use tailcut_fleet::{Announcement, Notice};
 use tailcut_observe::metrics::FrontendSnapshot;
 use tailcut_secure::{Dialer, Stream};
@@ -99,6 +100,7 @@ pub struct Driver {
     pacer: Pacer,
     pub offers: Offers,
     peers: HashMap<LinkId, Peer>,
+    rumours: Rumours,
     dialer: Dialer,
     /// Jobs of this turn whose clients want to hear that they have left.
     tracked: Vec<(LinkId, JobId)>,
@@ -138,6 +140,7 @@ impl Driver {
             pacer: Pacer::default(),
             offers: Offers::default(),
             peers: HashMap::new(),
+            rumours: Rumours::of_frontend(),
             dialer,
             tracked: Vec::new(),
             lag: LoopLag::default(),
@@ -325,9 +328,13 @@ impl Driver {
             self.admit_waiting_rows();
         }
         self.pacer.release(&mut self.links);
+        for (link, rumours) in self.rumours.tell(|link| self.links.backlog(link), now()) {
+            self.links.send(link, &ToServer::<Input>::Failures(rumours));
+        }
         loop {
             let poll_at = (!self.over_share.is_empty()).then(|| now() + SHARE_POLL);
-            self.links.end_turn(self.core.next_tick().into_iter().chain(poll_at).min())?;
+            let wake_at = [self.core.next_tick(), self.rumours.next_tick(), poll_at];
+            self.links.end_turn(wake_at.into_iter().flatten().min())?;
             if !self.links.has_events() {
                 // The rest waits for the next turn, so that other queries get in between.
                 if self.pacer.can_release(&self.links) {
@@ -370,7 +377,14 @@ impl Driver {
             self.shift.break_if_over().await;
             match heard {
                 // The core learns the version with the server's first message.
-                Heard::Greeted(_) => {}
+                Heard::Greeted(link) if self.links.version(link) < Some(Version::V8) => {}
+                Heard::Greeted(link) => {
+                    self.rumours.add_peer(link);
+                    self.links.send(link, &ToServer::<Input>::Failures(Arc::default()));
+                }
+                Heard::Message(_, ToFrontend { update: Update::Failures(rumours), .. }) => {
+                    self.core.hear_failures(self.rumours.hear(rumours.iter().copied()));
+                }
                 Heard::Message(link, mut message) => {
                     self.preparing.correct(LinkId(link), &mut message.update);
                     if let Some(message) = self.offers.filter(LinkId(link), message) {
@@ -393,9 +407,14 @@ impl Driver {
         }
     }
 
-    fn lost(&mut self, link: LinkId, why: &LinkError) {
+    fn forget(&mut self, link: LinkId) {
         self.offers.forget(link);
         self.preparing.forget(link);
+        self.rumours.remove_peer(link.0);
+    }
+
+    fn lost(&mut self, link: LinkId, why: &LinkError) {
+        self.forget(link);
         let Some(Peer { address, .. }) = self.peers.remove(&link) else { return };
         match why {
             LinkError::Io(error) if error.kind() == io::ErrorKind::InvalidData => {
@@ -420,6 +439,7 @@ impl Driver {
             tracer.heard(*link, &message.update, now);
         }
         self.core.handle(event, now);
+        self.rumours.hear(self.core.take_failures().into_iter().map(Rumour::of));
         self.on_event.take().map(|waiter| waiter.send(()));
         while let Some(action) = self.core.poll_action() {
             match action {
@@ -435,8 +455,7 @@ impl Driver {
                 }
                 Action::Disconnect(link, why) => {
                     self.links.remove(link.0);
-                    self.offers.forget(link);
-                    self.preparing.forget(link);
+                    self.forget(link);
                     if let Some(peer) = self.peers.remove(&link) {
                         peer.dialling.abort();
                         self.reporter.disconnected(&peer.address, why);

@@ -81,7 +81,10 @@ impl<C: Code, T> Tasks<C, T> {
             Update::Appeals(bundle, input) => {
                 self.checks.rechecks.adopt(&mut self.cx, bundle, &input, now)
             }
-            Update::Heartbeat | Update::Collected { .. } | Update::Epochs(_) => {}
+            Update::Heartbeat
+            | Update::Collected { .. }
+            | Update::Epochs(_)
+            | Update::Failures(_) => {}
         }
     }
 
