@@ -184,6 +184,7 @@ impl Frontend {
             most_rebuilt: Config::DEFAULT_MOST_REBUILT,
             trace_parent: None,
             tracking: None,
+            harmless: None,
             opens_batch: None,
             part_of: None,
         }

@@ -8,13 +8,13 @@ use std::task::Poll;
 use std::time::Duration;
 
 use tailcut_bundle::{Bundle, Input};
-use tailcut_core::Time;
 use tailcut_core::frontend::{
     Action, Admitted, Answer, Cause, Config, Event, FailedRecheck, Frontend, LinkId, LoopLag, Miss,
     Query, Refusal, Ring, ServerId, Shares, Suspect, Tenant,
 };
 use tailcut_core::protocol::{Job, JobId, Rumour, ToFrontend, ToServer, Update, Version};
 use tailcut_core::rumours::Rumours;
+use tailcut_core::{Role, Time};
 use tailcut_fleet::{Announcement, Notice};
 use tailcut_observe::metrics::FrontendSnapshot;
 use tailcut_secure::{Dialer, Stream};
@@ -31,7 +31,7 @@ use super::preparing::{Preparing, input_of, prepare};
 use super::report::Reporter;
 use super::shift::Shift;
 use super::tracer::{Ticket, Tracer};
-use super::{Delay, Prediction, Reconstructed};
+use super::{Delay, Harmless, Prediction, Reconstructed};
 
 /// Enough to share writes in a burst, and few enough that its first query leaves promptly.
 const COMMANDS_PER_TURN: usize = 128;
@@ -64,6 +64,7 @@ pub struct Client {
     pub cut_short_of: Option<Time>,
     pub counted: Option<Admitted>,
     pub on_sent: Option<Box<dyn Fn(ServerId) + Send>>,
+    pub harmless: Option<Harmless>,
 }
 
 impl Client {
@@ -104,6 +105,8 @@ pub struct Driver {
     dialer: Dialer,
     /// Jobs of this turn whose clients want to hear that they have left.
     tracked: Vec<(LinkId, JobId)>,
+    /// The jobs whose clients want to hear of an output, even after their response.
+    watched: HashMap<(LinkId, JobId), Harmless>,
     lag: LoopLag,
     shift: Shift,
     pub shares: Shares,
@@ -143,6 +146,7 @@ impl Driver {
             rumours: Rumours::of_frontend(),
             dialer,
             tracked: Vec::new(),
+            watched: HashMap::new(),
             lag: LoopLag::default(),
             shift: Shift::new(),
             shares: Shares::default(),
@@ -387,6 +391,12 @@ impl Driver {
                 }
                 Heard::Message(link, mut message) => {
                     self.preparing.correct(LinkId(link), &mut message.update);
+                    if let Update::Done { job, .. } | Update::Dropped { job, .. } = message.update
+                        && let Some(harmless) = self.watched.remove(&(LinkId(link), job))
+                        && matches!(message.update, Update::Done { .. })
+                    {
+                        harmless.send_replace(true);
+                    }
                     if let Some(message) = self.offers.filter(LinkId(link), message) {
                         self.handle(Event::Message { link: LinkId(link), message }, now());
                     }
@@ -411,6 +421,7 @@ impl Driver {
         self.offers.forget(link);
         self.preparing.forget(link);
         self.rumours.remove_peer(link.0);
+        self.watched.retain(|job, _| job.0 != link);
     }
 
     fn lost(&mut self, link: LinkId, why: &LinkError) {
@@ -472,6 +483,12 @@ impl Driver {
                         && let Some(status) = self.core.job_status(link, job.id)
                     {
                         tracer.sent(link, (job.id, job.role), status, now);
+                    }
+                    if let ToServer::Run(Job { id, role: Role::Model, .. }) = message
+                        && let Some(client) =
+                            self.core.job_status(link, id).and_then(|it| it.client)
+                    {
+                        self.watched.extend(client.harmless.clone().map(|it| ((link, id), it)));
                     }
                     if let ToServer::Run(Job { id, keep: Some(_), .. }) = message {
                         self.tracked.push((link, id));

@@ -67,7 +67,12 @@ pub struct Request {
     pub trace_parent: Option<Parent>,
     /// For a client that takes receipts.
     pub tracking: Option<Tracking>,
+    pub harmless: Option<Harmless>,
 }
+
+/// False from when a query is submitted until the model gives its output, however late. Meanwhile its
+/// input may be what holds its servers up. Each of its jobs keeps a clone until it ends.
+pub type Harmless = watch::Sender<bool>;
 
 pub struct Tracking {
     pub claim: Claim,
@@ -120,6 +125,7 @@ impl Dispatcher {
     ) -> impl Future<Output = Result<Prediction, Miss>> + Send + use<> {
         let Request { bundle, deadline, tracking, .. } = request;
         let (claim, on_sent) = tracking.map(|it| (it.claim, it.on_sent)).unzip();
+        request.harmless.iter().for_each(|it| _ = it.send_replace(false));
         let (reply, response) = oneshot::channel();
         // Rows of one request have one deadline, to the nanosecond, until it is put on another clock.
         let has_siblings = request.input.row > 0 || request.opens_batch > Some(1);
@@ -131,6 +137,7 @@ impl Dispatcher {
                 bundle: Arc::clone(&bundle),
                 ticket: Ticket::new(request.trace_parent),
                 on_sent,
+                harmless: request.harmless,
                 delay: request.delay,
                 cut_short_of: None,
                 counted: None,
@@ -189,6 +196,7 @@ impl Dispatcher {
             most_rebuilt: 0.0,
             trace_parent: None,
             tracking: None,
+            harmless: None,
         };
         inputs.into_iter().map(request).map(|it| self.submit(it)).collect()
     }

@@ -14,6 +14,7 @@ use tailcut_transport::models::MOST_MODELS;
 use tokio::time::timeout_at;
 
 use super::footprint::Footprint;
+use super::mirror::FirstRow;
 use super::receipt::ProxyCall;
 use super::reply::Reply;
 use super::request::{Request, Target};
@@ -21,7 +22,7 @@ use super::selection::Sizes;
 use super::trial::TrialEntry;
 use super::workers::Work;
 use super::{Caller, Edge};
-use crate::dispatch::{self, Prediction, RowCounts};
+use crate::dispatch::{self, Harmless, Prediction, RowCounts};
 
 /// A response that takes longer than this to write is large work.
 const SMALL_WRITING: Duration = Duration::from_millis(5);
@@ -87,13 +88,14 @@ impl Edge {
         caller.entry.is_for(&request.target.bundle, request.rows.len(), caller.tenant, name);
         request.hold(self.memory_of(caller.tenant), body)?;
         let mirrored = self.draw_for_mirror(&mut request);
+        let harmless = mirrored.as_ref().map(FirstRow::harmless);
         let answering = async {
             let mut footprint = Footprint::of(&request, self, caller.tenant);
             if request.is_photos {
                 footprint.check_decoding(request.bytes())?;
                 Box::pin(self.prepare_photos(&mut request, caller, deadline)).await?;
             }
-            self.infer(request, footprint, caller, deadline, write).await
+            self.infer(request, footprint, (caller, deadline), harmless, write).await
         };
         let outcome = timeout_at(last_call(Instant::now(), deadline).into(), answering).await;
         let outcome = outcome.unwrap_or_else(|_| Err(Error::too_late("dispatched")));
@@ -103,13 +105,13 @@ impl Edge {
         outcome
     }
 
-    /// It writes the response on a worker, if that takes long.
+    /// It writes the response on a worker, if that takes long. `harmless` is about its first row.
     async fn infer<T: Send + 'static>(
         &self,
         mut request: Request,
         mut footprint: Footprint<'_>,
-        caller: &Caller,
-        deadline: Instant,
+        (caller, deadline): (&Caller, Instant),
+        harmless: Option<Harmless>,
         write: impl FnOnce(Reply) -> T + Send + 'static,
     ) -> Result<T, Error> {
         let (manifest, count) = (request.target.bundle.manifest(), request.rows.len());
@@ -129,7 +131,7 @@ impl Edge {
         on_trial.iter_mut().for_each(|it| it.note_sent(due));
         let rows = async {
             loop {
-                match self.ask(&request, &mut footprint, caller, due).await? {
+                match self.ask(&request, &mut footprint, (caller, due), &harmless).await? {
                     Some(rows) => return Ok::<_, Error>(rows),
                     None => Box::pin(self.decode_returned(&mut request, caller, deadline)).await?,
                 }
@@ -182,8 +184,8 @@ impl Edge {
         &self,
         request: &Request,
         footprint: &mut Footprint<'_>,
-        caller: &Caller,
-        deadline: Instant,
+        (caller, deadline): (&Caller, Instant),
+        harmless: &Option<Harmless>,
     ) -> Result<Option<Vec<Result<Prediction, Miss>>>, Error> {
         let Request { target: Target { bundle, defaults, .. }, options, .. } = request;
         let delay = caller.delay(deadline);
@@ -197,6 +199,7 @@ impl Edge {
             self.dispatcher.submit(dispatch::Request {
                 bundle: bundle.clone(),
                 tracking,
+                harmless: opens_batch.and(harmless.clone()),
                 opens_batch,
                 part_of: request.shared.is_some().then_some(caller.arrived),
                 input,

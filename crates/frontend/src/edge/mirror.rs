@@ -15,6 +15,7 @@ use tailcut_transport::MAX_TIMEOUT;
 use tailcut_transport::error::Error;
 use tailcut_transport::memory::Memory;
 use tokio::sync::Semaphore;
+use tokio::time::timeout;
 
 use super::options::Options;
 use super::pixels::Need;
@@ -23,7 +24,7 @@ use super::selection::Selection;
 use super::trial::{Originals, Sample, TrialEntry};
 use super::workers::{Work, Workers, busy};
 use super::{Edge, Settings};
-use crate::dispatch::{Dispatcher, Prediction};
+use crate::dispatch::{Dispatcher, Harmless, Prediction};
 
 /// Nothing is mirrored for this long after a query was refused as overloaded.
 const PAUSE: Duration = Duration::from_secs(1);
@@ -57,6 +58,13 @@ pub struct FirstRow {
     id: Option<Arc<str>>,
     row: Bytes,
     is_photo: bool,
+    harmless: Harmless,
+}
+
+impl FirstRow {
+    pub fn harmless(&self) -> Harmless {
+        self.harmless.clone()
+    }
 }
 
 impl Sample {
@@ -64,7 +72,15 @@ impl Sample {
     pub fn first_row(&self, request: &Request) -> Option<FirstRow> {
         let (old, new, trial) = (self.old.clone(), self.new.clone(), self.trial.clone());
         let (row, is_photo) = (request.rows.first()?.clone(), request.is_photos);
-        Some(FirstRow { old, new, trial, id: self.id.clone(), row, is_photo })
+        Some(FirstRow {
+            old,
+            new,
+            trial,
+            id: self.id.clone(),
+            row,
+            is_photo,
+            harmless: Harmless::new(true),
+        })
     }
 }
 
@@ -163,7 +179,11 @@ impl Mirror {
     }
 
     async fn run_both(self: Arc<Self>, missed: FirstRow) -> Option<()> {
-        let FirstRow { old, new, trial, id, row, is_photo } = missed;
+        let FirstRow { old, new, trial, id, row, is_photo, harmless } = missed;
+        // An input that hangs its query's servers must reach no others.
+        let mut is_harmless = harmless.subscribe();
+        drop(harmless);
+        timeout(SECOND_RUN, is_harmless.wait_for(|it| *it)).await.ok()?.ok()?;
         let (this, versions) = (self.clone(), (old.clone(), new.clone()));
         let job = move || match (is_photo, versions) {
             (true, (old, new)) => {

@@ -1,0 +1,62 @@
+"""What a fleet remembers of inputs that break the model, and how far they get."""
+
+import time
+
+from clients import json_request, request
+from fleets import copy_of, wait_until
+from linear_bundle import random_pixels
+from odd_models import INFER, Failing, Hanging, odd_pixels
+from relays import Meddler
+from wrong_servers import start, wait_for_links
+
+FAILURES = 61
+
+
+class Listener(Meddler):
+    """Notes the failed inputs that frontends tell its server of."""
+
+    def __init__(self):
+        super().__init__(by=0)
+        self.told = []
+
+    def to_server(self, frame):
+        if frame[0] == FAILURES:
+            self.told += [frame[at : at + 16] for at in range(1, len(frame), 17)]
+        return frame
+
+
+def test_a_failure_reaches_later_frontends_through_servers_and_never_the_store(nodes):
+    nodes.run("deploy", Failing().write(nodes.folder / "bundle"))
+    start(nodes, "one", listener := Listener())
+    first = nodes.frontend()
+    assert request(first, INFER, json_request(odd_pixels()))[1]["reason"] == "model_failed"
+    wait_until(lambda: listener.told, "word of it")
+    assert not list(nodes.folder.glob("store/suspects/frontend-*"))
+
+    # A frontend passes on all that it hears.
+    nodes.frontend()
+    wait_until(lambda: len(listener.told) == 2, "the second frontend to hear of it")
+    assert len(set(listener.told)) == 1
+
+
+def test_a_mirror_takes_an_input_that_hangs_to_no_more_servers(nodes):
+    nodes.run("deploy", bundle := Hanging().write(nodes.folder / "bundle"))
+    nodes.run("deploy", copy_of(bundle, nodes.folder / "next", version="2"))
+    servers = [nodes.server(f"--rack=r{i}", "--inference-timeout-ms=1500") for i in range(8)]
+    assert all(server.ready() for server in servers)
+    wait_for_links(fleet := nodes.frontend(policy="plain"), 8)
+    nodes.run("rollout", "start", "2", "--mirror=1")
+
+    def is_mirrored() -> bool:
+        request(fleet, INFER, json_request(random_pixels(32)))
+        return "agree on" in nodes.run("status").stdout
+
+    def hangs() -> int:
+        return sum(server.log.read_text().count("was stopped at") for server in servers)
+
+    wait_until(is_mirrored, "the mirror")
+    assert request(fleet, INFER, json_request(odd_pixels(), {"timeout": 1_000_000}))[0] != 200
+    wait_until(hangs, "the hang to be stopped")
+    # A second run would have been stopped by then.
+    time.sleep(3)
+    assert hangs() == 1
