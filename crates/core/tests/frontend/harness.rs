@@ -18,6 +18,8 @@ pub const LANES: u16 = 10;
 pub const HOSTILE: i64 = 666_666_666;
 pub const RARE: i64 = 1 << 40;
 
+// Each look at a task asks for its digest, so this counts a frontend's work.
+thread_local!(pub static DIGESTS: Cell<usize> = const { Cell::new(0) });
 thread_local!(pub static HASHED: Cell<usize> = const { Cell::new(0) });
 
 /// The model multiplies by the version. Being linear, it is its own perfect parity model.
@@ -51,6 +53,7 @@ impl Code for Multiply {
     type Output = i64;
 
     fn digest(&self) -> Digest {
+        DIGESTS.set(DIGESTS.get() + 1);
         Digest([self.version; 32])
     }
 

@@ -8,6 +8,7 @@ mod coding;
 mod collection;
 mod copies;
 mod cores;
+mod event_cost;
 mod evidence;
 mod gray;
 mod harness;

@@ -66,7 +66,7 @@ pub struct Link {
     /// Connections that failed since the last one that served a job.
     pub failures: u32,
     pub lanes: u16,
-    /// What its server can run, and those of them that we would send it.
+    /// What its server can run, and in order those of them that we would send it.
     pub offered: SmallVec<[Digest; 2]>,
     pub bundles: SmallVec<[Digest; 2]>,
     /// The bundles whose jobs cannot have all of its lanes, and how many they can.
@@ -198,7 +198,7 @@ impl Link {
     }
 
     pub fn serves(&self, bundle: Digest) -> bool {
-        self.is_up() && self.bundles.contains(&bundle)
+        self.is_up() && self.bundles.binary_search(&bundle).is_ok()
     }
 
     pub fn culprit(&self, bundle: Digest) -> Culprit {
@@ -209,6 +209,7 @@ impl Link {
     pub fn take_offer(&mut self, excluded: &FxHashSet<Culprit>) {
         let offered = self.offered.iter().copied();
         self.bundles = offered.filter(|&it| !excluded.contains(&self.culprit(it))).collect();
+        self.bundles.sort_unstable();
     }
 
     /// The most lanes that a query can have there, as far as we have heard.

@@ -3,7 +3,6 @@
 //! So no lane waits for the network, few jobs are stuck behind a slow or frozen one, and what to run
 //! is chosen when the time left is nearly known. The most urgent goes first.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rand::Rng;
@@ -57,7 +56,7 @@ impl<C: Code, T> Tasks<C, T> {
         Some(depth.max(lead) + schedule.timing.turn * budget.runs_batches().into())
     }
 
-    /// The task is looked at again after every event, and at `wake_at`.
+    /// While it is among the first, the task is looked at again after every event, and at `wake_at`.
     pub(super) fn join_backlog(
         &mut self,
         id: TaskId,
@@ -67,34 +66,32 @@ impl<C: Code, T> Tasks<C, T> {
     ) -> Result<(), Refusal> {
         let task = self.table.get_mut(&id).expect("it needs a job");
         let (bundle, Schedule { timing, expires, .. }) = (task.code.digest(), task.schedule);
-        let queue = (task.priority, bundle, !task.tried.is_empty());
+        let queue = (Some(task.priority).filter(|it| it.yields()), bundle, !task.tried.is_empty());
+        let rank = (task.priority, task.due(), id);
         // One that goes last is refused at once if it would be late though every lane were ours.
-        let is_last = |jobs: &&BTreeSet<_>| jobs.last() < Some(&(task.due(), id));
-        if let Some(jobs) = self.backlog.queues.get(&queue).filter(is_last)
+        if let Some(ahead) = self.backlog.ahead_of_last(queue, rank)
             && let Some(room) = self.cx.servers.room(bundle, now)
         {
-            let turns = (jobs.len() as f32 / room.reached) as u32;
+            let turns = (ahead as f32 / room.reached) as u32;
             if turns as usize >= QUEUED_PER_LANE || now + timing.turn * turns > expires {
                 return Err(Refusal::Overloaded);
             }
         }
         self.backlog.wake_at = self.backlog.wake_at.into_iter().chain(wake_at).min();
         task.note_setback(Setback::Queued);
-        task.waiting_for = WaitingFor::Lane(BacklogEntry { why, queue });
-        self.backlog.queues.entry(queue).or_default().insert((task.due(), id));
+        task.waiting_for = WaitingFor::Lane(BacklogEntry { why, queue, rank });
+        self.backlog.insert(queue, rank);
         Ok(())
     }
 
     /// Returns why the task needed a job, if it was there.
     pub(super) fn leave_backlog(&mut self, id: TaskId) -> Option<Reason> {
         let task = self.table.get_mut(&id)?;
-        let WaitingFor::Lane(BacklogEntry { why, queue }) = task.waiting_for else { return None };
+        let WaitingFor::Lane(BacklogEntry { why, queue, rank }) = task.waiting_for else {
+            return None;
+        };
         task.waiting_for = WaitingFor::Nothing;
-        let jobs = self.backlog.queues.get_mut(&queue)?;
-        jobs.remove(&(task.due(), id));
-        if jobs.is_empty() {
-            self.backlog.queues.remove(&queue);
-        }
+        self.backlog.remove(queue, rank);
         Some(why)
     }
 
@@ -102,10 +99,11 @@ impl<C: Code, T> Tasks<C, T> {
     pub fn dispatch_backlog(&mut self, now: Time) {
         for _ in 0..MOST_STEPS {
             self.backlog.wake_at = None;
-            if self.backlog.is_empty()
-                || !self.backlog.first().into_iter().any(|(.., id)| self.try_to_start(id, now))
-            {
+            if self.backlog.is_empty() {
                 return;
+            }
+            if !self.backlog.candidates().into_iter().any(|(.., id)| self.try_to_start(id, now)) {
+                return self.backlog.pass_turn(now);
             }
         }
         self.backlog.wake_at = Some(now);
@@ -121,11 +119,11 @@ impl<C: Code, T> Tasks<C, T> {
         }
     }
 
-    /// Returns whether the task has left the backlog.
+    /// Returns whether the task has left the backlog. It may have already, if the last one that was
+    /// looked at dissolved its group.
     pub(super) fn try_to_start(&mut self, id: TaskId, now: Time) -> bool {
-        let WaitingFor::Lane(BacklogEntry { why, .. }) = self.table[&id].waiting_for else {
-            unreachable!("it is in the backlog")
-        };
+        let waiting_for = self.table.get(&id).map(|it| it.waiting_for);
+        let Some(WaitingFor::Lane(BacklogEntry { why, .. })) = waiting_for else { return true };
         self.refresh_schedule(id);
         match self.next_job(id, why, now) {
             Ok(()) if why == Reason::First => self.plan_cover(id, now),

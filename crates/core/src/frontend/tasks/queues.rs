@@ -1,6 +1,7 @@
 //! Where tasks wait: for a short queue in the [backlog](super::backlog), or for their [copies](super::copies).
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound;
 use std::time::Duration;
 
 use rustc_hash::FxHashSet;
@@ -14,13 +15,23 @@ use crate::{Fingerprint, Time};
 
 /// A job cannot go where its task has another, so a free lane is tried on this many of each queue.
 const LOOK_AHEAD: usize = 3;
+/// So many queues are looked at after every event. The others may have servers of their own, and take turns.
+const URGENT_QUEUES: usize = 4;
+const TURN_EVERY: Duration = Duration::from_micros(500);
 /// An answer shows an input to be harmless for this long, or up to twice that.
 const TRUSTED_FOR: Duration = Duration::from_secs(5);
 
+/// Where a task stands in its queue: by its priority, and then by when it is due.
+pub type Rank = (Priority, Time, TaskId);
+
 #[derive(Default)]
 pub struct Backlog {
-    /// Each is sorted by when its tasks are due, and is removed once it is empty.
-    pub queues: BTreeMap<QueueId, BTreeSet<(Time, TaskId)>>,
+    /// Each is removed once it is empty.
+    queues: BTreeMap<QueueId, BTreeSet<Rank>>,
+    /// The first of each queue.
+    heads: BTreeSet<(Rank, QueueId)>,
+    /// The queue that last had its [turn](Self::candidates).
+    last_turn: Option<QueueId>,
     /// When some server's queue will be short enough for one of them.
     pub wake_at: Option<Time>,
     /// From 0 to 1, and drawn afresh whenever a task leaves. It keeps frontends from sending in step.
@@ -32,13 +43,55 @@ impl Backlog {
         self.queues.is_empty()
     }
 
-    /// The first few of each queue, the most urgent first.
-    pub fn first(&self) -> SmallVec<[(Priority, Time, TaskId); 8]> {
-        let mut first = SmallVec::from_iter(self.queues.iter().flat_map(|(queue, jobs)| {
-            jobs.iter().take(LOOK_AHEAD).map(|&(due, id)| (queue.0, due, id))
-        }));
+    /// How many wait in the queue, if a task of this rank would go behind them all.
+    pub fn ahead_of_last(&self, queue: QueueId, rank: Rank) -> Option<usize> {
+        self.queues.get(&queue).filter(|it| it.last() < Some(&rank)).map(BTreeSet::len)
+    }
+
+    pub fn insert(&mut self, queue: QueueId, rank: Rank) {
+        self.change(queue, |it| it.insert(rank));
+    }
+
+    pub fn remove(&mut self, queue: QueueId, rank: Rank) {
+        self.change(queue, |it| it.remove(&rank));
+    }
+
+    fn change(&mut self, id: QueueId, change: impl FnOnce(&mut BTreeSet<Rank>) -> bool) {
+        let queue = self.queues.entry(id).or_default();
+        if let Some(&head) = queue.first() {
+            self.heads.remove(&(head, id));
+        }
+        change(queue);
+        match queue.first() {
+            Some(&head) => _ = self.heads.insert((head, id)),
+            None => _ = self.queues.remove(&id),
+        }
+    }
+
+    /// The first few of the most urgent queues, and of the one whose turn it is, the most urgent first.
+    /// So an event costs as much however many priorities and models wait.
+    pub fn candidates(&self) -> SmallVec<[Rank; 16]> {
+        let urgent = self.heads.iter().take(URGENT_QUEUES).map(|it| &it.1);
+        let queues = urgent.chain(self.next_turn()).map(|id| &self.queues[id]);
+        let mut first =
+            SmallVec::from_iter(queues.flat_map(|it| it.iter().take(LOOK_AHEAD).copied()));
         first.sort_unstable();
+        first.dedup();
         first
+    }
+
+    /// `None` while there are too few queues to take turns.
+    fn next_turn(&self) -> Option<&QueueId> {
+        let after = self.last_turn.map_or(Bound::Unbounded, Bound::Excluded);
+        let mut queues = self.queues.range((after, Bound::Unbounded)).chain(&self.queues);
+        queues.next().map(|it| it.0).filter(|_| self.queues.len() > URGENT_QUEUES)
+    }
+
+    /// No candidate could leave, so the next queue has its turn: at the next event, or soon.
+    pub fn pass_turn(&mut self, now: Time) {
+        self.last_turn = self.next_turn().copied();
+        let soon = self.last_turn.map(|_| now + TURN_EVERY);
+        self.wake_at = self.wake_at.into_iter().chain(soon).min();
     }
 }
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 
+use super::queues::Rank;
 use crate::frontend::api::{Action, Answer, Cause, Miss, Refusal, Tenant};
 use crate::frontend::groups::GroupId;
 use crate::frontend::plan::{Plan, Schedule};
@@ -128,14 +129,16 @@ pub struct CopyKey {
     pub request: Option<u64>,
 }
 
-/// Jobs that can use the same servers: by priority, bundle, and whether they have tried some already.
-pub type QueueId = (Priority, Digest, bool);
+/// Jobs that can use the same lanes: by their priority if they yield, their bundle, and whether they have
+/// tried some servers already.
+pub type QueueId = (Option<Priority>, Digest, bool);
 
 /// A task's place in the backlog.
 #[derive(Clone, Copy)]
 pub struct BacklogEntry {
     pub why: Reason,
     pub queue: QueueId,
+    pub rank: Rank,
 }
 
 /// What a query could be rebuilt from. It is one thing at most.

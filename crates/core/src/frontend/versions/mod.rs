@@ -5,6 +5,7 @@ mod tenants;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use rustc_hash::FxHashMap;
 use tenants::Tenants;
 
 use super::api::{Answer, Cause, Miss, Tenant};
@@ -277,9 +278,8 @@ impl<C: Code> Version<C> {
     }
 }
 
-/// A cluster has only a few versions live at once, so a list will do.
 pub struct Versions<C> {
-    list: Vec<Version<C>>,
+    by_bundle: FxHashMap<Digest, Version<C>>,
     chosen_floor: Option<f32>,
     spare: f64,
     rules: Rules,
@@ -288,15 +288,15 @@ pub struct Versions<C> {
 impl<C: Code> Versions<C> {
     pub fn new(config: &Config) -> Self {
         let (spare, rules) = (config.spare, config.policy.rules());
-        Self { list: Vec::new(), chosen_floor: config.agreement_floor, spare, rules }
+        Self { by_bundle: FxHashMap::default(), chosen_floor: config.agreement_floor, spare, rules }
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Version<C>> {
-        self.list.iter()
+        self.by_bundle.values()
     }
 
     pub fn get(&self, bundle: Digest) -> Option<&Version<C>> {
-        self.iter().find(|version| version.code.digest() == bundle)
+        self.by_bundle.get(&bundle)
     }
 
     /// Whether another version's queries cannot wait for a job of this one that `takes` so long.
@@ -317,30 +317,25 @@ impl<C: Code> Versions<C> {
     }
 
     pub fn get_mut(&mut self, bundle: Digest) -> Option<&mut Version<C>> {
-        self.list.iter_mut().find(|version| version.code.digest() == bundle)
+        self.by_bundle.get_mut(&bundle)
     }
 
     pub fn get_or_add(&mut self, code: &Arc<C>) -> &mut Version<C> {
-        let known = self.iter().position(|version| version.code.digest() == code.digest());
-        let index = known.unwrap_or_else(|| {
-            self.list.push(Version {
-                code: code.clone(),
-                other_loads: Vec::new(),
-                latency: Latency::new(code.sizes()),
-                budget: Budget::new(self.spare, self.rules),
-                least_agreement: self.chosen_floor.unwrap_or(Config::DEFAULT_AGREEMENT_FLOOR),
-                is_starved: false,
-                had_a_lane_at: Time::ZERO,
-                queries: 0,
-                lanes: 1,
-                copies: 0,
-                overruns: 0,
-                least_slack: None,
-                tenants: Tenants::new(Agreement::new(&**code, self.chosen_floor)),
-            });
-            self.list.len() - 1
+        let version = self.by_bundle.entry(code.digest()).or_insert_with(|| Version {
+            code: code.clone(),
+            other_loads: Vec::new(),
+            latency: Latency::new(code.sizes()),
+            budget: Budget::new(self.spare, self.rules),
+            least_agreement: self.chosen_floor.unwrap_or(Config::DEFAULT_AGREEMENT_FLOOR),
+            is_starved: false,
+            had_a_lane_at: Time::ZERO,
+            queries: 0,
+            lanes: 1,
+            copies: 0,
+            overruns: 0,
+            least_slack: None,
+            tenants: Tenants::new(Agreement::new(&**code, self.chosen_floor)),
         });
-        let version = &mut self.list[index];
         if !Arc::ptr_eq(&version.code, code) {
             version.other_loads.retain(|it| it.as_ptr() != Arc::as_ptr(code));
             version.other_loads.push(Arc::downgrade(&version.code));
@@ -352,11 +347,11 @@ impl<C: Code> Versions<C> {
     /// Each has a budget of its own, since models may be placed on different servers.
     pub fn review(&mut self, missed: usize, usage: impl Fn(Digest) -> Usage) {
         // A version that nobody else refers to can get no more queries.
-        self.list.retain_mut(|version| {
+        self.by_bundle.retain(|_, version| {
             version.other_loads.retain(|it| it.strong_count() > 0);
             Arc::strong_count(&version.code) > 1 || !version.other_loads.is_empty()
         });
-        for version in &mut self.list {
+        for version in self.by_bundle.values_mut() {
             version.budget.review(usage(version.code.digest()));
             version.latency.busy = version.budget.busy();
             version.tenants.review(missed);
