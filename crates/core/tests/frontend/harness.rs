@@ -180,6 +180,8 @@ pub struct Harness {
     pub classes: Vec<Option<Class>>,
     /// Each time that a server was told so.
     pub contradicted: Vec<usize>,
+    /// Those that hold only the first version.
+    pub without_second: BTreeSet<usize>,
     /// Those that have withdrawn the first version, until [`end_reloads`](Self::end_reloads).
     pub reloading: BTreeSet<usize>,
     /// The disputed inputs that each server keeps.
@@ -240,6 +242,7 @@ impl Harness {
             reloaded: Vec::new(),
             classes: Vec::new(),
             contradicted: Vec::new(),
+            without_second: BTreeSet::new(),
             reloading: BTreeSet::new(),
             remembered: BTreeSet::new(),
             fenced: BTreeMap::new(),
@@ -357,7 +360,8 @@ impl Harness {
         let (server, first) = (self.servers[&link], self.versions[0].digest());
         let class = self.classes.get(server).copied().flatten();
         let (is_reloading, fence) = (self.reloading.contains(&server), self.fenced.get(&server));
-        let offered = &self.versions[usize::from(is_reloading || fence.is_some())..];
+        let held = &self.versions[..2 - usize::from(self.without_second.contains(&server))];
+        let offered = &held[usize::from(is_reloading || fence.is_some())..];
         let updates = [
             class.map(Update::Class),
             is_reloading.then_some(Update::Rechecking(first)),

@@ -27,6 +27,7 @@ mod rescue;
 mod restarts;
 mod roles;
 mod routing;
+mod searching;
 mod spending;
 mod spot_checks;
 mod subsets;

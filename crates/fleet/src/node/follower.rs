@@ -16,7 +16,7 @@ use super::loads::Loads;
 use super::ring::Placements;
 use super::trials::Trials;
 use super::view::View;
-use crate::records::{Kind, Model, ModelSummary, Placement, Report, Version};
+use crate::records::{Kind, Model, ModelSummary, Report, Version};
 
 /// How long a starting node that can serve one model waits for the others before it joins. One that
 /// hangs must not keep the node out.
@@ -289,9 +289,7 @@ impl Follower {
         for model in self.models() {
             let own = Vec::from_iter(self.view.settings_of(model).placements().cloned());
             for bundle in model.live().filter_map(|version| self.loads.bundle(version)) {
-                if !own.iter().any(Placement::is_everywhere) {
-                    placements.by_bundle.push((bundle.digest(), own.clone()));
-                }
+                placements.by_bundle.push((bundle.digest(), own.clone()));
             }
         }
         placements

@@ -11,7 +11,7 @@ use crate::records::{Member, Placement};
 pub struct Placements {
     /// Of all the models.
     pub all: BTreeSet<Placement>,
-    /// Of each loaded bundle that is not held everywhere.
+    /// Of each loaded bundle.
     pub by_bundle: Vec<(Digest, Vec<Placement>)>,
 }
 
@@ -27,6 +27,7 @@ pub fn build(servers: &[Member], frontends: &[Member], placements: &Placements) 
     let ring = ring.with_zones(zoned.map(|it| ((*it.name).into(), (*it.zone).into())).collect());
     let machine = |it: &Member| Some((ServerId::of(&it.address), it.machine.clone()?));
     let ring = ring.with_machines(servers.iter().filter_map(machine).collect());
+    let ring = ring.with_bundles(placements.by_bundle.iter().map(|it| it.0).collect());
     if placements.all.iter().all(Placement::is_everywhere) {
         return ring;
     }
@@ -36,8 +37,10 @@ pub fn build(servers: &[Member], frontends: &[Member], placements: &Placements) 
     let home = |(bundle, own): &(Digest, Vec<Placement>)| {
         (*bundle, holders(servers, own).map(|server| (*server.name).into()).collect())
     };
+    let placed =
+        placements.by_bundle.iter().filter(|it| !it.1.iter().any(Placement::is_everywhere));
     ring.with_pools(placements.all.iter().map(pool).collect())
-        .with_homes(placements.by_bundle.iter().map(home).collect())
+        .with_homes(placed.map(home).collect())
 }
 
 fn server_info(Member { name, address, rack, zone, .. }: &Member) -> ServerInfo {

@@ -1,5 +1,6 @@
 //! The servers that this frontend talks to: which they are, how they are, and what they hold for us.
 
+mod choosing;
 mod departures;
 mod exclusion;
 mod fences;
@@ -40,19 +41,6 @@ pub use crate::point::ServerInfo;
 use crate::protocol::{JobId, LinkId, Load};
 use crate::{Digest, Time};
 
-/// Enough for a group to find different racks, and a free lane on each.
-const SMALLEST: usize = 16;
-/// The rest of those are spares, unless the load needs them.
-const FEWEST_IN_USE: usize = 12;
-/// A frontend's own jobs should fill no more than this share of its servers' lanes.
-const OWN_SHARE: f32 = 0.4;
-/// What is left of a past peak in load after each round of upkeep.
-const PEAK_DECAY: f32 = 0.995;
-/// With more of its servers out than this, the trouble is more likely at the frontend's end.
-const MOST_STAND_INS: usize = 64;
-/// In case it is not, the rest of the pool is tried in turn, this many at a time and for this long.
-const SEARCH: (usize, Duration) = (128, Duration::from_secs(2));
-
 const UPKEEP_EVERY: Duration = Duration::from_millis(100);
 /// Servers may have shared a pause of ours that was this long, so they get twice that to speak.
 const LONG_PAUSE: Duration = Duration::from_millis(500);
@@ -82,6 +70,8 @@ pub struct Servers {
     peak_flights: f32,
     /// Whether it is short of servers, and has more to try.
     is_searching: bool,
+    /// Until then it searches quickly for this bundle, for which a query has found no server.
+    missed: FxHashMap<Digest, Time>,
     /// It spares most fleets a look at every link for every query.
     has_met_backends: bool,
     last_link: u64,
@@ -196,60 +186,6 @@ impl Servers {
         link.lose_flights()
     }
 
-    fn size_needed(&mut self) -> usize {
-        self.peak_flights = (self.peak_flights * PEAK_DECAY).max(self.lanes_in_use() as f32);
-        let lanes = self.links.iter().map(|link| link.lanes).max().unwrap_or(1);
-        (self.peak_flights / OWN_SHARE / f32::from(lanes)) as usize
-    }
-
-    /// The lanes that our jobs hold or wait for.
-    fn lanes_in_use(&self) -> usize {
-        self.links.iter().flat_map(Link::flights).map(|it| usize::from(it.width)).sum()
-    }
-
-    /// Marks the first servers that it is dealt as wanted, with one more for each that is out or gray.
-    fn choose_servers(&mut self, now: Time) {
-        let (frontend, size) = (self.frontend.clone(), self.size_needed());
-        let mut subsets = self.subsets.take().unwrap_or_else(|| self.ring.subsets_for(&frontend));
-        self.links.iter_mut().for_each(|link| link.wanted = false);
-        self.is_searching = false;
-        for subset in &mut subsets {
-            let in_use = size.max(subset.covering).max(FEWEST_IN_USE);
-            let mut needed = in_use.max(SMALLEST);
-            let (spares, most) = (needed - in_use, needed + MOST_STAND_INS);
-            for server in subset.deal(&frontend, most) {
-                let link = self.link_to(server, now);
-                (link.wanted, link.is_spare) = (true, needed <= spares);
-                needed -= usize::from(!link.is_out() && !link.lag.is_gray());
-                if needed == 0 {
-                    break;
-                }
-            }
-            if needed > 0 && subset.size() > most {
-                self.search(&subset.deal(&frontend, usize::MAX)[most..], needed, now);
-            }
-        }
-        self.subsets = Some(subsets);
-        self.keep_sought(now);
-    }
-
-    /// Keeps those of the `further` servers that have been found to serve, and tries the next few.
-    fn search(&mut self, further: &[ServerInfo], mut needed: usize, now: Time) {
-        let is_found = |it: &&mut Link| it.is_up() && !it.is_out() && further.contains(&it.server);
-        for link in self.links.iter_mut().filter(is_found).take(needed) {
-            link.wanted = true;
-            needed -= 1;
-        }
-        if needed > 0 {
-            self.is_searching = true;
-            let turn = (now - Time::ZERO).div_duration_f64(SEARCH.1) as usize;
-            let stretch = further.chunks(SEARCH.0).nth(turn % further.len().div_ceil(SEARCH.0));
-            for server in stretch.unwrap_or_default() {
-                self.link_to(server, now).wanted = true;
-            }
-        }
-    }
-
     fn link_to(&mut self, server: &ServerInfo, now: Time) -> &mut Link {
         let known = self.links.iter().position(|link| link.server == *server);
         let index = known.unwrap_or_else(|| {
@@ -326,6 +262,7 @@ impl Servers {
         self.has_met_backends |= link.has_backend();
         link.notices.take_offer();
         link.take_offer(&self.excluded);
+        self.is_searching |= self.ring.bundles.iter().any(|&it| !link.serves(it));
     }
 
     pub fn needs_a_stand_in(&self, id: LinkId) -> bool {

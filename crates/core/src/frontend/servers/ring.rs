@@ -27,6 +27,8 @@ pub(super) struct Subset {
     ring: Ring,
     /// How many each frontend must use for every server to have two frontends.
     pub covering: usize,
+    /// Those that all of its servers are meant to hold.
+    pub bundles: Vec<Digest>,
     dealt: Vec<ServerInfo>,
 }
 
@@ -54,6 +56,8 @@ pub struct Ring {
     zones: BTreeMap<Arc<str>, Arc<str>>,
     /// Smaller rings, when models are placed on some servers only.
     pools: Vec<Ring>,
+    /// All that the frontend has loaded, and so needs servers for.
+    pub(super) bundles: Vec<Digest>,
     /// The bundles that are placed on some servers only, each with those servers' names.
     pub(super) homes: Vec<(Digest, BTreeSet<Arc<str>>)>,
     pub(super) fences: Fences,
@@ -92,6 +96,10 @@ impl Ring {
     /// Names each frontend's zone.
     pub fn with_zones(self, zones: BTreeMap<Arc<str>, Arc<str>>) -> Self {
         Self { zones, ..self }
+    }
+
+    pub fn with_bundles(self, bundles: Vec<Digest>) -> Self {
+        Self { bundles, ..self }
     }
 
     /// Names the servers on which each of these bundles is placed.
@@ -141,12 +149,21 @@ impl Ring {
                 let sharers = frontends.len().max(self.frontends.len() / MOST_ZONES).max(1);
                 let covering = (2 * servers.len()).div_ceil(sharers);
                 if !servers.is_empty() {
+                    let bundles = self.bundles_on(&servers);
                     let ring = Self { servers, frontends: frontends.clone(), ..Self::default() };
-                    subsets.push(Subset { ring, covering, dealt: Vec::new() });
+                    subsets.push(Subset { ring, covering, bundles, dealt: Vec::new() });
                 }
             }
         }
         subsets
+    }
+
+    fn bundles_on(&self, servers: &[ServerInfo]) -> Vec<Digest> {
+        let is_elsewhere = |bundle: &Digest| {
+            let mut homes = self.homes.iter().filter(|it| it.0 == *bundle);
+            homes.any(|(_, names)| servers.iter().any(|it| !names.contains(&it.name)))
+        };
+        self.bundles.iter().copied().filter(|it| !is_elsewhere(it)).collect()
     }
 
     pub(crate) fn addresses(&self) -> impl Iterator<Item = &Arc<str>> {

@@ -124,6 +124,7 @@ impl<C: Code, T> Tasks<C, T> {
             true => MOST_JOBS,
             false => self.quarantine.jobs_allowed(hash(), self.copies.was_answered(tenant, hash())),
         };
+        self.cx.servers.note_demand(code.digest(), now);
         let version = self.cx.versions.get_or_add(&code);
         let timing = version.latency.timing(Role::Model, expires - now);
         let schedule = Schedule::new(timing, now, expires);
