@@ -162,6 +162,7 @@ impl Assumptions {
                 file_bytes: self.jpeg_kb.map(|it| 1000 * usize::from(it)),
                 parity_bytes: parity().map(|role| bundle.input_bytes(role)).collect(),
                 stolen: self.stolen,
+                ..Machines::default()
             },
         }
     }

@@ -19,6 +19,8 @@ use crate::world::World;
 pub const HOP: Duration = Duration::from_micros(100);
 /// A round trip for TCP and one for TLS, and then the end of the handshake is on its way.
 const LEGS_TO_OPEN: usize = 5;
+/// The least that Linux waits before it sends a lost packet again.
+const RETRANSMISSION: Duration = Duration::from_millis(200);
 /// What a message has besides any input.
 const HEADER_BYTES: usize = 100;
 /// Bits on a wire for each byte of a TCP stream.
@@ -80,7 +82,14 @@ impl World<'_> {
         let queued = *free_at - self.now;
         let jitter_ns = self.settings.jitter.as_nanos() as f64 * self.rng.sample::<f64, _>(Exp1);
         let assumed = self.settings.round_trip / 2 + Duration::from_nanos(jitter_ns as u64);
-        queued + assumed + network.delay(crosses_zones, &mut self.rng)
+        queued + assumed + network.delay(crosses_zones, &mut self.rng) + self.spell_delay()
+    }
+
+    fn spell_delay(&mut self) -> Duration {
+        let spell = self.settings.machines.bad_spell.as_ref();
+        spell.filter(|it| it.during.contains(&self.elapsed())).map_or(Duration::ZERO, |it| {
+            it.delay + RETRANSMISSION * self.rng.random_bool(it.loss).into()
+        })
     }
 
     pub fn relay(&mut self, channel: usize, message: Relayed) {

@@ -1,5 +1,6 @@
 //! What a run assumes.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use tailcut_core::ParitySize;
@@ -56,6 +57,19 @@ pub struct Machines {
     pub file_bytes: Option<usize>,
     /// The share of each core that its host gives to others.
     pub stolen: f64,
+    /// One query in so many has a row of so many bytes, in place of the usual.
+    pub large_rows: Option<(u64, usize)>,
+    pub bad_spell: Option<BadSpell>,
+}
+
+/// A time in which the whole network is worse.
+#[derive(Clone, Debug)]
+pub struct BadSpell {
+    pub during: Range<Duration>,
+    /// Added to each message.
+    pub delay: Duration,
+    /// The share of messages that are lost, and so wait for TCP to send them again.
+    pub loss: f64,
 }
 
 #[derive(Clone, Copy, Debug)]

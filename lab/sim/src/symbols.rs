@@ -151,7 +151,11 @@ impl Code for SymbolCode {
     }
 
     fn bytes(&self, role: Role, input: &Symbol) -> usize {
-        let Machines { row_bytes, parity_bytes, file_bytes, .. } = &self.machines;
+        let Machines { row_bytes, parity_bytes, file_bytes, large_rows, .. } = &self.machines;
+        if let Some((_, bytes)) = large_rows.filter(|it| self.identity(input).is_multiple_of(it.0))
+        {
+            return bytes;
+        }
         let Some(mean) = file_bytes else {
             return *role.size().and_then(|it| parity_bytes.get(it.index())).unwrap_or(row_bytes);
         };

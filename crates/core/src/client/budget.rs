@@ -12,10 +12,13 @@ const PRICE: usize = 10;
 /// every frontend look silent, and a larger burst would congest it further.
 const SAVED_MOVES: usize = 32;
 const SAVED_RETRIES: usize = 128;
+/// Both are saved in full once neither has been needed for this long, however few calls came meanwhile.
+const RESTORED_AFTER: Duration = Duration::from_secs(5);
 
 pub struct Budget {
     moves: usize,
     retries: usize,
+    last_spent: Time,
     /// The pings that have left since any frontend spoke, and when the last did.
     unanswered: usize,
     last_ping: Time,
@@ -26,12 +29,17 @@ impl Budget {
         Self {
             moves: SAVED_MOVES * PRICE,
             retries: SAVED_RETRIES * PRICE,
+            last_spent: Time::ZERO,
             unanswered: 0,
             last_ping: Time::ZERO,
         }
     }
 
-    pub fn earn(&mut self, open_calls: usize) {
+    pub fn earn(&mut self, open_calls: usize, now: Time) {
+        if now > self.last_spent + RESTORED_AFTER {
+            (self.moves, self.retries) =
+                (self.moves.max(SAVED_MOVES * PRICE), SAVED_RETRIES * PRICE);
+        }
         self.moves = (self.moves + 1).min((SAVED_MOVES + open_calls) * PRICE);
         self.retries = (self.retries + 1).min(SAVED_RETRIES * PRICE);
     }
@@ -59,14 +67,32 @@ impl Budget {
         self.moves >= PRICE
     }
 
-    pub fn spend_move(&mut self) {
+    pub fn spend_move(&mut self, now: Time) {
+        self.last_spent = now;
         self.moves = self.moves.saturating_sub(PRICE);
     }
 
     /// Whether a refusal is rare enough for another frontend to be worth asking. Each one is paid
     /// for, asked again or not, so in lasting overload none is.
-    pub fn refusal_is_rare(&mut self) -> bool {
+    pub fn refusal_is_rare(&mut self, now: Time) -> bool {
+        self.last_spent = now;
         self.retries = self.retries.saturating_sub(PRICE);
         self.retries >= 8 * PRICE
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_quiet_client_can_move_and_retry_its_first_call_after_a_fault() {
+        let mut budget = Budget::new();
+        while budget.refusal_is_rare(Time::ZERO) | budget.can_move() {
+            budget.spend_move(Time::ZERO);
+        }
+        let later = Time::ZERO + Duration::from_secs(10);
+        budget.earn(1, later);
+        assert!(budget.can_move() && budget.refusal_is_rare(later));
     }
 }

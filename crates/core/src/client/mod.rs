@@ -139,7 +139,7 @@ impl<C: Payload> Client<C> {
                     return self.actions.push_back(Action::Respond { caller, outcome });
                 }
                 self.calls.add(id, Call::new(caller, request, arrived, timeout));
-                self.budget.earn(self.calls.len());
+                self.budget.earn(self.calls.len(), now);
                 self.move_on(id, now);
                 if self.frontends.upkeep_is_due(now) {
                     self.upkeep(now);
@@ -284,7 +284,7 @@ impl<C: Payload> Client<C> {
 
     /// One other frontend may have room, or the model. It cannot have more time.
     fn refused(&mut self, id: CallId, refusal: Refusal, now: Time) {
-        let (is_rare, timeout) = (self.budget.refusal_is_rare(), self.schedule(id).timeout);
+        let (is_rare, timeout) = (self.budget.refusal_is_rare(now), self.schedule(id).timeout);
         let call = self.calls.get_mut(id).expect("it is open");
         if !call.open.is_empty() {
             return;
@@ -427,7 +427,7 @@ impl<C: Payload> Client<C> {
         // Taking over from a frontend that has gone adds no load.
         if has_hope && (has_none || self.budget.can_move()) && self.send(id, worst, now) {
             if !has_none {
-                self.budget.spend_move();
+                self.budget.spend_move(now);
             }
             return;
         }

@@ -3,7 +3,10 @@
 //! A job that queues in a socket cannot be taken back or overtaken, and makes all later ones late. So
 //! we learn the rate of the way to the servers from the jobs that queued on it, and follow that queue:
 //! what the last jobs to come back found, and the bytes sent since. A job waits at the frontend while
-//! the queue is long. Where no queue has stood, no rate is known and nothing waits.
+//! the queue is long. Where no queue has lately stood, no rate is known and nothing waits.
+//!
+//! A way that has just become longer looks like a queue too. So the rate holds only while jobs keep
+//! showing it, and not once a job has beaten it.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -14,6 +17,11 @@ use crate::Time;
 /// queue delays them all.
 const SLOT: Duration = Duration::from_millis(4);
 const SLOTS: usize = 128;
+/// A trip is forgotten so long after it came back. Slow ones are few, so they are kept for so many times
+/// their own length more, up to the last figure.
+const MEMORY: (Duration, u32, Duration) = (Duration::from_secs(2), 4, Duration::from_secs(4));
+/// A link may let a burst through, but a job that beats its rate by this much has disproved it.
+const DISPROOF: Duration = Duration::from_millis(60);
 /// A queue stands once so many jobs in a row have each found at least the first, and the second in all.
 const JOBS_IN_A_ROW: usize = 3;
 const STANDING: (Duration, Duration) = (Duration::from_millis(5), Duration::from_millis(60));
@@ -64,6 +72,7 @@ pub struct Trip {
     pub bytes: Bytes,
     /// There and back, without its time at its server.
     pub took: Duration,
+    pub back_at: Time,
 }
 
 impl Trip {
@@ -73,6 +82,10 @@ impl Trip {
 
     fn end(&self) -> Time {
         self.sent_at + self.took
+    }
+
+    fn is_old(&self, now: Time) -> bool {
+        now > self.back_at + MEMORY.0 + MEMORY.2.min(MEMORY.1 * self.took)
     }
 }
 
@@ -88,6 +101,9 @@ impl Congestion {
 
     /// A job has come back.
     pub fn record(&mut self, trip: Trip) {
+        if self.time_for(trip.bytes.own) > trip.took + DISPROOF {
+            self.trips.clear();
+        }
         match self.trips.binary_search_by_key(&trip.slot(), Trip::slot) {
             Ok(at) if self.trips[at].took <= trip.took => return,
             Ok(at) => self.trips[at] = trip,
@@ -96,14 +112,32 @@ impl Congestion {
         if self.trips.len() > SLOTS {
             self.trips.pop_front();
         }
-        let quickest = self.trips.iter().map(|it| it.took).min().unwrap_or_default();
         if self.seconds_per_byte == 0.0 {
-            self.jitter = match trip.took > quickest + self.jitter {
+            self.jitter = match trip.took > self.quickest() + self.jitter {
                 true => (self.jitter + JITTER_STEP).min(MOST_JITTER),
                 false => self.jitter.saturating_sub(7 * JITTER_STEP),
             };
         }
-        self.seconds_per_byte = self.pace_of_queues(quickest + 2 * self.jitter);
+        self.estimate();
+    }
+
+    /// Call this often. While every query is refused no job comes back, and only this ends that.
+    pub fn forget_old_trips(&mut self, now: Time) {
+        let before = self.trips.len();
+        self.trips.retain(|it| !it.is_old(now));
+        if self.trips.is_empty() {
+            *self = Self { bytes_sent: self.bytes_sent, full: self.full, ..Self::default() };
+        } else if self.trips.len() < before {
+            self.estimate();
+        }
+    }
+
+    fn quickest(&self) -> Duration {
+        self.trips.iter().map(|it| it.took).min().unwrap_or_default()
+    }
+
+    fn estimate(&mut self) {
+        self.seconds_per_byte = self.pace_of_queues(self.quickest() + 2 * self.jitter);
         let but_for_bytes = |it: &Trip| it.took.saturating_sub(self.time_for(it.bytes.own));
         let distance = self.trips.iter().map(but_for_bytes).min().unwrap_or_default();
         let least = self.least_distance.map_or(distance, |it| distance.min(it + AGEING));
@@ -199,7 +233,7 @@ mod tests {
             }
             if congestion.room_at(now).is_none() {
                 let (bytes, took) = (congestion.send(BYTES, now), took(turn, now));
-                on_the_way.push(Trip { sent_at: now, bytes, took });
+                on_the_way.push(Trip { sent_at: now, bytes, took, back_at: now + took });
                 sent.push((turn, took));
             }
         }
@@ -234,6 +268,37 @@ mod tests {
             let sent = play(|turn, _| Duration::from_millis(4 + extra_ms(turn)));
             assert_eq!(sent.len(), 2000, "trouble {number}");
         }
+    }
+
+    /// Small jobs were delayed for a moment, and then a large one has left.
+    fn misled() -> (Congestion, Trip) {
+        let (mut congestion, ms) = (Congestion::default(), Duration::from_millis);
+        let mut now = Time::ZERO;
+        for turn in 0..40 {
+            now = now + ms(40);
+            let (bytes, took) = (congestion.send(800, now), ms(if turn < 30 { 1 } else { 150 }));
+            congestion.record(Trip { sent_at: now, bytes, took, back_at: now + took });
+        }
+        now = now + ms(200);
+        let bytes = congestion.send(10 * BYTES, now);
+        assert!(congestion.queue(now) > Duration::from_secs(10));
+        (congestion, Trip { sent_at: now, bytes, took: ms(2), back_at: now + ms(2) })
+    }
+
+    #[test]
+    fn a_rate_goes_once_a_job_has_beaten_it() {
+        let (mut congestion, trip) = misled();
+        congestion.record(trip);
+        congestion.send(10 * BYTES, trip.back_at);
+        assert_eq!(congestion.room_at(trip.back_at), None);
+    }
+
+    #[test]
+    fn a_rate_goes_though_no_job_comes_back() {
+        let (mut congestion, trip) = misled();
+        let later = trip.sent_at + Duration::from_secs(3);
+        congestion.forget_old_trips(later);
+        assert_eq!(congestion.queue(later), Duration::ZERO);
     }
 
     #[test]

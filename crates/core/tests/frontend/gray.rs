@@ -1,6 +1,9 @@
 //! Servers that answer in time, but later than the others.
 
+use std::time::Duration;
+
 use tailcut_core::frontend::Policy;
+use tailcut_core::protocol::{Load, Update};
 
 use crate::harness::Harness;
 
@@ -59,4 +62,20 @@ fn a_server_that_lagged_a_little_gets_jobs_again_from_a_frontend_that_is_nearly_
         sent.server
     });
     assert!(servers.contains(&0));
+}
+
+#[test]
+fn a_slower_server_that_was_in_trouble_gets_the_jobs_that_would_wait_longer_elsewhere() {
+    for slow_ms in [40, 75] {
+        let h = &mut Harness::new(Policy::Resend, 6, 6);
+        h.warm_up(20);
+        serve(h, &[0], 160);
+        (0..10).for_each(|_| _ = serve(h, &[0], slow_ms));
+        std::mem::take(&mut h.sent).iter().for_each(|sent| h.complete(sent));
+        h.fill(500);
+        h.load = Load::default();
+        h.tell(h.link_to(0), Update::Heartbeat);
+        h.query_with(0, |query| query.deadline = query.deadline + Duration::from_millis(140));
+        assert_eq!(Vec::from_iter(h.jobs(0).iter().map(|it| it.server)), [0], "{slow_ms} ms");
+    }
 }

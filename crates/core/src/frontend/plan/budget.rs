@@ -71,9 +71,11 @@ impl Budget {
         }
     }
 
-    /// Follows what the servers report.
-    pub fn review(&mut self, usage: Usage) {
-        let weight = if self.usage.busy < usage.busy / 2.0 { 1.0 } else { SMOOTHING };
+    /// Follows what the servers report. An idle frontend has `missed` some reviews.
+    pub fn review(&mut self, usage: Usage, missed: usize) {
+        let reviews = 1.0 + missed as f32;
+        let has_doubled = self.usage.busy < usage.busy / 2.0;
+        let weight = if has_doubled { 1.0 } else { 1.0 - (1.0 - SMOOTHING).powf(reviews) };
         let blend = |old: f32, new: f32| old + (new - old) * weight;
         self.usage = Usage {
             busy: blend(self.usage.busy, usage.busy),
@@ -83,9 +85,9 @@ impl Budget {
         };
         self.saturated_reviews =
             if usage.busy >= SATURATED { self.saturated_reviews.saturating_add(1) } else { 0 };
-        self.overflow.review();
+        self.overflow.review(missed);
         if usage.busy < FULL {
-            self.resends = (self.resends + RESENDS_PER_REVIEW).min(MOST_RESENDS_SAVED);
+            self.resends = (self.resends + RESENDS_PER_REVIEW * reviews).min(MOST_RESENDS_SAVED);
         }
 
         let needed = self.needed();

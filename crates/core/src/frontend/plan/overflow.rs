@@ -6,12 +6,16 @@ use std::collections::VecDeque;
 /// A stretch lasts for this many queries and this many reviews, whichever is longer.
 const STRETCH: (u32, u32) = (2048, 20);
 const STRETCHES: usize = 8;
+/// After this many reviews with no refusal all is forgotten, and redundancy is tried again.
+const CALM: usize = 80;
 
 #[derive(Default)]
 pub struct Overflow {
     queries: u32,
     refused: u32,
     reviews: u32,
+    /// The reviews since the last refusal.
+    calm: usize,
     /// The share refused in each of the last stretches.
     past: VecDeque<f32>,
 }
@@ -20,15 +24,22 @@ impl Overflow {
     pub fn count(&mut self, refused: bool) {
         self.queries += 1;
         self.refused += u32::from(refused);
+        self.calm *= usize::from(!refused);
     }
 
-    pub fn review(&mut self) {
+    /// An idle frontend has `missed` some.
+    pub fn review(&mut self, missed: usize) {
         self.reviews += 1;
+        self.calm += 1 + missed;
+        if self.calm >= CALM {
+            self.refused = 0;
+            self.past.iter_mut().for_each(|it| *it = 0.0);
+        }
         if self.queries >= STRETCH.0 && self.reviews >= STRETCH.1 {
             let mut past = std::mem::take(&mut self.past);
             past.truncate(STRETCHES - 1);
             past.push_front(self.latest());
-            *self = Self { past, ..Self::default() };
+            *self = Self { past, calm: self.calm, ..Self::default() };
         }
     }
 
@@ -53,7 +64,7 @@ mod tests {
         for query in 0..16_000 {
             overflow.count(is_refused(query));
             if query % 64 == 63 {
-                overflow.review();
+                overflow.review(0);
             }
         }
         overflow.share()

@@ -20,8 +20,8 @@ const ANSWERS: f32 = 64.0;
 const MEMORY: Duration = Duration::from_secs(2);
 /// No one answer has more weight than this.
 const MOST_WEIGHT: f32 = 0.125;
-/// A server that lags too little to be gray gets no probes. While it gets no jobs either, each upkeep
-/// forgets this share of its lag, and so does each that an idle frontend sleeps through.
+/// While a server gets neither queries nor probes, each upkeep forgets this share of its lag, and so
+/// does each that an idle frontend sleeps through.
 const FADING: f32 = 0.03;
 
 /// By what share one server's jobs take longer than usual.
@@ -88,7 +88,7 @@ pub fn compare(servers: Vec<Compared>, racks: usize, upkeeps_missed: usize, now:
     }
     let faded = 1.0 - (1.0 - FADING).powf(1.0 + upkeeps_missed as f32);
     for Compared { rack, lag, .. } in servers {
-        if !lag.is_gray() && now - lag.last_answer > MEMORY {
+        if now - lag.last_answer > MEMORY {
             lag.mean += (median - lag.mean) * faded;
         }
         let (sum, count) = racks[rack as usize];

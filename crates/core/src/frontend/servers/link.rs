@@ -25,6 +25,9 @@ const STUCK_AFTER: Duration = Duration::from_secs(2);
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(60);
 /// One slow or failed inference is bad luck.
 const LAPSES_TO_SUSPECT: u32 = 2;
+/// After this long a suspect gets queries again, until its next lapse. Probes may never clear it: it may
+/// get none, or be too slow for their limit and yet quick enough for its queries'.
+const SUSPECTED_FOR: Duration = Duration::from_secs(4);
 /// How often a slow server is given a spare copy of a query, to see whether it has recovered.
 const PROBE_EVERY: Duration = Duration::from_millis(200);
 /// How long other frontends' jobs are taken to stay on a server that we no longer hear from.
@@ -85,6 +88,7 @@ pub struct Link {
     last_heard: Time,
     /// Jobs that it has failed or let go overdue, since the last one that it finished promptly.
     lapses: u32,
+    last_lapse: Time,
     next_probe: Time,
     queue: Queue,
     /// The same for a patient job and a background job, which also wait for jobs that yield.
@@ -182,6 +186,7 @@ impl Link {
             pace: Pace::default(),
             last_heard: now,
             lapses: 0,
+            last_lapse: now,
             next_probe: now,
             yielding: Default::default(),
             queue: Queue::default(),
@@ -273,17 +278,33 @@ impl Link {
         }
     }
 
-    pub fn finished_job(&mut self, promptly: bool) {
+    /// The job would have been so `late` on a server where jobs take the `usual` time. This one's lag and
+    /// distance excuse as much as they do when a job is watched.
+    pub fn finished_job(&mut self, late: Duration, usual: Duration) {
         self.failures = 0;
-        if promptly {
+        if late <= 2 * self.lag.delay(usual) + self.detour() {
             self.lapses = 0;
+        }
+    }
+
+    fn add_lapses(&mut self, count: u32, now: Time) {
+        if count > 0 {
+            (self.lapses, self.last_lapse) = (self.lapses.saturating_add(count), now);
+        }
+    }
+
+    /// A server whose model hangs stays a suspect while it holds a job that has expired.
+    pub fn forget_old_lapses(&mut self, now: Time) {
+        if now > self.last_lapse + SUSPECTED_FOR && self.flights.iter().all(|it| now < it.expires) {
+            self.lapses = self.lapses.min(LAPSES_TO_SUSPECT).saturating_sub(1);
+            self.last_lapse = now;
         }
     }
 
     /// A server that fails every job at once would look emptiest, and draw all the traffic.
     /// Returns whether this failure has put it under suspicion.
-    pub fn failed_job(&mut self) -> bool {
-        self.lapses = self.lapses.saturating_add(1);
+    pub fn failed_job(&mut self, now: Time) -> bool {
+        self.add_lapses(1, now);
         self.lapses == LAPSES_TO_SUSPECT
     }
 
@@ -517,7 +538,7 @@ impl Link {
             if self.runs_batches() {
                 overdue = overdue.min(usize::from(self.flights.iter().all(|it| !it.written_off)));
             }
-            self.lapses = self.lapses.saturating_add(overdue as u32);
+            self.add_lapses(overdue as u32, now);
         }
         let is_suspect = self.is_suspect();
         for flight in self.flights.iter_mut().filter(|flight| !flight.written_off) {

@@ -48,6 +48,8 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 /// The share of jobs that meet a stall is measured over about this many jobs.
 const STALL_WINDOW: f32 = 8192.0;
 const FALSE_ALARM_WINDOW: f32 = 1024.0;
+/// False alarms slow the heartbeats, so each upkeep leaves only this much of them, however few the jobs.
+const FALSE_ALARMS_KEPT: f32 = 0.95;
 
 /// Links to a subset of the ring: as many servers as this frontend's load needs.
 #[derive(Default)]
@@ -130,7 +132,10 @@ impl Servers {
 
     /// Follows the ring and the load, and says which links to open, retry and close to match.
     pub fn upkeep(&mut self, now: Time) -> Vec<LinkAction> {
-        self.compare_lags(self.upkeeps_missed(now), now);
+        let missed = self.upkeeps_missed(now);
+        self.compare_lags(missed, now);
+        self.links.iter_mut().for_each(|link| link.forget_old_lapses(now));
+        self.false_alarms *= FALSE_ALARMS_KEPT.powf(1.0 + missed as f32);
         if now - self.next_upkeep > LONG_PAUSE {
             self.woke_at = now;
         }
@@ -269,14 +274,14 @@ impl Servers {
         self.link(id).is_some_and(Link::is_out)
     }
 
-    pub fn finished_job(&mut self, id: LinkId, promptly: bool) {
+    pub fn finished_job(&mut self, id: LinkId, late: Duration, usual: Duration) {
         if let Some(link) = self.link_mut(id) {
-            link.finished_job(promptly);
+            link.finished_job(late, usual);
         }
     }
 
-    pub fn failed_job(&mut self, id: LinkId) {
-        let suspected = self.link_mut(id).is_some_and(|link| link.failed_job());
+    pub fn failed_job(&mut self, id: LinkId, now: Time) {
+        let suspected = self.link_mut(id).is_some_and(|link| link.failed_job(now));
         self.suspicions += u64::from(suspected);
     }
 

@@ -45,6 +45,10 @@ impl<C: Code, T> Tasks<C, T> {
         {
             return;
         }
+        // A probe's input has had an answer, so its failure keeps its server under suspicion.
+        if why == DropReason::Failed && self.checks.spot.awaits(flight.job) && self.rules.resends {
+            self.cx.servers.failed_job(link, now);
+        }
         self.gave_no_output(flight, false, now);
         if !self.cx.servers.serves(link, flight.bundle) {
             self.forget_full_servers(id);

@@ -311,6 +311,7 @@ impl<C: Code, T> Tasks<C, T> {
         let in_flight = self.cx.servers.tasks_in_flight();
         self.ended.retain(|id, _| in_flight.contains(id));
         self.review_copies(&in_flight, now);
+        self.cx.congestion.forget_old_trips(now);
         self.quarantine.review(now);
         self.cx.cpu_only.review(now);
         self.checks.spot.review(&self.cx);

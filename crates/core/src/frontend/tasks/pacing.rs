@@ -57,7 +57,8 @@ impl<C: Code, T> Tasks<C, T> {
     /// For a job that has come back, and that its server `held` for so long.
     pub(super) fn note_trip(&mut self, flight: &Flight, held: Duration, now: Time) {
         let Flight { sent_at, bytes, .. } = *flight;
-        let trip = Trip { sent_at, bytes, took: (now - sent_at).saturating_sub(held) };
+        let trip =
+            Trip { sent_at, bytes, took: (now - sent_at).saturating_sub(held), back_at: now };
         if now > self.pauses.woke_at + READ_AFTER_A_PAUSE {
             self.cx.congestion.record(trip);
         }

@@ -119,8 +119,10 @@ impl<C: Code, T> Tasks<C, T> {
         self.cx.servers.note_widest(link, flight, sharing.widest);
         let sample = version.latency.on_one_lane(flight.role, sample, sharing, flight.width);
         let usual = version.latency.measured(flight.role);
-        let is_prompt = usual.is_none_or(|it| sample.service() <= it.overdue + it.grace / 2);
-        self.cx.servers.finished_job(link, is_prompt);
+        let late =
+            usual.map(|it| (sample.service().saturating_sub(it.overdue + it.grace / 2), it.turn));
+        let (late, turn) = late.unwrap_or_default();
+        self.cx.servers.finished_job(link, late, turn);
         // A spot check runs only when its server has time to spare, so its time is not a query's.
         if flight.extra && flight.priority.yields() {
             return;
@@ -185,7 +187,7 @@ impl<C: Code, T> Tasks<C, T> {
         // Now we know that the input was not what its other jobs failed on.
         for failed in std::mem::take(&mut task.failed_on) {
             if self.rules.resends {
-                self.cx.servers.failed_job(failed);
+                self.cx.servers.failed_job(failed, now);
             }
         }
         if is_proven && !flight.cpu_only {

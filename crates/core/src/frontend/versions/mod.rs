@@ -352,7 +352,8 @@ impl<C: Code> Versions<C> {
             Arc::strong_count(&version.code) > 1 || !version.other_loads.is_empty()
         });
         for version in self.by_bundle.values_mut() {
-            version.budget.review(usage(version.code.digest()));
+            version.budget.review(usage(version.code.digest()), missed);
+            version.latency.review(missed);
             version.latency.busy = version.budget.busy();
             version.tenants.review(missed);
         }

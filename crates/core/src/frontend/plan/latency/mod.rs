@@ -4,17 +4,18 @@
 //! one gives the [`Shape`] around it. Parity queries are timed as multiples of a query, since some
 //! sizes run too rarely to follow the drift by themselves.
 
+mod gauge;
 mod runs;
 mod schedule;
 mod shape;
 mod widths;
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
+use gauge::{Gauge, Unit, Window};
 use runs::Runs;
 pub use schedule::{Schedule, Timing};
-use shape::{EXPECTED, Shape};
+use shape::Shape;
 pub use widths::Width;
 
 use super::tuning::QUIET;
@@ -29,8 +30,8 @@ const FEWEST: u64 = 2;
 /// A size that seemed to save no time gets another try after so many queries, until it has had so many.
 const RETRY_AFTER: u64 = 256;
 const RETRIES: u64 = 4;
-/// How many samples the expected shape is worth.
-const EXPECTED_WEIGHT: f32 = 2.0;
+/// Samples [age](gauge) in periods of so many reviews, which is 2.5 s.
+const PERIOD: usize = 25;
 /// A deadline says little about the model, and no query should be refused on so weak a guess. Until
 /// we have measured, every queue is taken to be short.
 const GUESSED_TURN: Duration = Duration::from_micros(1);
@@ -51,57 +52,6 @@ pub struct Sample {
 impl Sample {
     pub fn service(&self) -> Duration {
         self.total.saturating_sub(self.queued)
-    }
-}
-
-/// The latest values of something.
-#[derive(Default)]
-struct Window(VecDeque<f32>);
-
-impl Window {
-    fn push(&mut self, value: f32) {
-        if self.0.len() == WINDOW {
-            self.0.pop_front();
-        }
-        self.0.push_back(value);
-    }
-
-    /// Of two values the lower is the median, since only a high one can be an accident.
-    fn quantile(&self, share: f32) -> f32 {
-        let mut values = Vec::from_iter(self.0.iter().copied());
-        let place = ((values.len() - 1) as f32 * share) as usize;
-        *values.select_nth_unstable_by(place, f32::total_cmp).1
-    }
-}
-
-/// The median and the shape of one series of times.
-#[derive(Default)]
-struct Gauge {
-    window: Window,
-    median: f32,
-    shape: Shape,
-    samples: u64,
-}
-
-impl Gauge {
-    /// Returns whether the figures have been brought up to date, which is done in batches.
-    fn record(&mut self, value: f32) -> bool {
-        let value = value.max(1e-6);
-        self.window.push(value);
-        self.samples += 1;
-        let due = self.samples <= ENOUGH || self.samples.is_multiple_of(ENOUGH);
-        if due {
-            self.median = self.window.quantile(0.5);
-        }
-        self.shape.record(value / self.median);
-        if due {
-            self.shape.refresh();
-        }
-        due
-    }
-
-    fn beyond(&self, place: f32) -> f32 {
-        self.shape.beyond_with(place, EXPECTED.beyond(place), EXPECTED_WEIGHT)
     }
 }
 
@@ -131,6 +81,8 @@ pub struct Latency {
     scalings: [Scaling; 2],
     /// The recent share of its servers' lanes that are in use.
     pub busy: f32,
+    /// Since the last period ended.
+    reviews: usize,
 }
 
 /// The chance that one kind of job is unfinished some time after it was sent, on a healthy server.
@@ -170,6 +122,7 @@ impl Latency {
             quickest_trip: None,
             scalings: Default::default(),
             busy: 0.0,
+            reviews: 0,
             sizes: sizes
                 .iter()
                 .map(|size| Size { expected: size.time, service: Gauge::default(), timed_at: 0 })
@@ -195,6 +148,24 @@ impl Latency {
             self.best_median = self.best_median.into_iter().chain([timing.median]).min();
             self.timing = Some(timing);
         }
+    }
+
+    /// An idle frontend has `missed` some.
+    pub fn review(&mut self, missed: usize) {
+        self.reviews += 1 + missed;
+        // After two periods with no samples, nothing more is forgotten.
+        for _ in 0..(self.reviews / PERIOD).min(2) {
+            let seconds = Unit::Seconds { noise: LEAST_GRACE.as_secs_f32() };
+            for gauge in [&mut self.service, &mut self.response, &mut self.started] {
+                gauge.end_period(seconds);
+            }
+            self.network.end_period(seconds);
+            for Size { expected, service, .. } in &mut self.sizes {
+                service.end_period(Unit::Ratio { expected: *expected });
+            }
+            self.timing = self.timing.map(|_| self.fit());
+        }
+        self.reviews %= PERIOD;
     }
 
     /// Goes by the first few samples, if so large a share of the lanes is `busy` that a guess does harm.
@@ -305,7 +276,7 @@ impl Latency {
     /// first few do show how late is too late to start one, and how far away the servers are. Without
     /// that, every job on a slow network would seem to stall, and so none would ever be timed.
     pub fn timing_on(&self, lanes: u8, role: Role, allowed: Duration) -> Timing {
-        let (scaling, times) = (self.scalings[0], self.service.window.0.iter());
+        let (scaling, times) = (self.scalings[0], self.service.window.values());
         let quickest = || times.map(|it| it / scaling.speedup(scaling.widest())).reduce(f32::min);
         let round_trip = self.quickest_trip.unwrap_or_default().min(allowed / 8);
         self.measured_on(lanes, role).unwrap_or_else(|| Timing {

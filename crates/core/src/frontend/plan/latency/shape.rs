@@ -19,7 +19,7 @@ pub static EXPECTED: LazyLock<Shape> = LazyLock::new(|| {
 
 /// A histogram of times, as multiples of the median when each was taken. So a model whose speed
 /// drifts keeps its shape.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Shape {
     /// For each bin, the share of samples that fell in it or a later one.
     beyond: Vec<f32>,
