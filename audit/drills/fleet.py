@@ -43,6 +43,7 @@ class Outcome:
     kind: str = "no response"
     marks: dict | None = None
     scores: np.ndarray | None = None
+    version: str | None = None
 
 
 class Node:
@@ -97,6 +98,9 @@ class Fleet:
     def __init__(self, tailcut: Path, folder: Path, seed: int):
         self.tailcut, self.folder, self.random = tailcut, folder, random.Random(seed)
         self.bundle = DEMO / "bundles/1"
+        self.frontend_flags: list[str] = []
+        # What the relays add to each message, either way.
+        self.delay_s = 0.0
         self.nodes: list[Node] = []
         self.outcomes: list[Outcome] = []
         self.breaches: list[str] = []
@@ -110,7 +114,7 @@ class Fleet:
 
     async def start(
         self, servers=10, frontends=4, lanes=32, backends=False, relayed=False, injected=True
-    ):
+    ) -> None:
         self._is_injected = injected
         self.version = Version(self.bundle)
         self.session = aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0))
@@ -171,7 +175,7 @@ class Fleet:
         http, grpc, metrics = (self.address() for _ in range(3))
         flags = [f"--http={http}", f"--grpc={grpc}", f"--metrics={metrics}"]
         flags += [f"--deadline-ms={DEADLINE_MS}", f"--audit-log={self.folder}/groups-{index}"]
-        frontend = self._member("frontend", index, flags)
+        frontend = self._member("frontend", index, flags + self.frontend_flags)
         frontend.http, frontend.grpc, frontend.metrics = http, grpc, metrics
         return frontend
 
@@ -194,6 +198,8 @@ class Fleet:
             self.links.add(writer)
             with suppress(OSError):
                 while data := await reader.read(1 << 16):
+                    if self.delay_s:
+                        await asyncio.sleep(self.delay_s)
                     writer.write(data)
             self.links.discard(writer)
             writer.close()
@@ -254,6 +260,7 @@ class Fleet:
             ) as response:
                 body = await response.json()
             outcome.marks = body.get("parameters", body)
+            outcome.version = body.get("model_version")
             outcome.kind = body.get("reason") or outcome.marks["kind"]
             outcome.scores = np.array(body["outputs"][0]["data"]) if response.ok else None
         outcome.ended = time.monotonic()
@@ -283,7 +290,7 @@ class Fleet:
             and not np.abs(self.version.run(each.image[None])[0] - each.scores).max() <= TOLERANCE
         ]
 
-    def check_answers(self):
+    def check_answers(self) -> None:
         wrong, lost = self.wrong_answers(), [it for it in self.outcomes if it.marks is None]
         said = f"good inputs got {tally(self.outcomes)}, and {len(wrong)} were wrong"
         self.expect(not wrong and not lost, said)

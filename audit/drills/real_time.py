@@ -178,7 +178,7 @@ async def two_models(fleet: Fleet) -> None:
 
 @asynccontextmanager
 async def _scene(fleet: Fleet) -> AsyncIterator[Client]:
-    versions = {SLOW: _slow(fleet.folder / SLOW), QUICK: _bundle("2", fleet.folder / QUICK)}
+    versions = {SLOW: slow_model(fleet.folder / SLOW), QUICK: _bundle("2", fleet.folder / QUICK)}
     fleet.bundle = versions[SLOW].bundle
     await fleet.start(SERVERS, frontends=2, lanes=1, injected=False)
     await fleet.run("deploy", versions[QUICK].bundle, f"--bundle-store={fleet.folder / 'store'}")
@@ -240,7 +240,7 @@ def _bundle(version: str, folder: Path, model: onnx.ModelProto | None = None) ->
     return Version(folder)
 
 
-def _slow(folder: Path) -> Version:
+def slow_model(folder: Path) -> Version:
     """The demo's model, with a product of matrices that takes this machine about `MODEL_MS`."""
 
     def with_product(side: int) -> Version:

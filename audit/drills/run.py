@@ -6,12 +6,12 @@ import shutil
 from pathlib import Path
 
 from ..processes import Unmet
-from . import quarantine, real_time, room, self_checks, streams
+from . import codes, healing, quarantine, real_time, room, self_checks, streams
 from .fleet import Fleet
 
 DRILLS = {
     drill.__name__: drill
-    for kind in (quarantine, self_checks, room, streams, real_time)
+    for kind in (quarantine, self_checks, room, streams, healing, real_time, codes)
     for drill in kind.DRILLS
 }
 

@@ -209,6 +209,14 @@ fn wrong_reconstructions_are_withheld_though_each_lost_job_was_on_a_server_that_
     }
 }
 
+/// Only an exact output can show that a reconstruction was wrong, and its query has none in time.
+#[test]
+#[should_panic(expected = "were served before the drift showed")]
+fn no_reconstruction_is_served_once_the_inputs_have_drifted() {
+    let served = rebuilt_after_crashes(&mut warm(Policy::Coded), 0..40, 1, one_in_four(1));
+    assert_eq!(served, 0, "{served} were served before the drift showed");
+}
+
 #[test]
 fn good_reconstructions_go_on_however_many_servers_crash() {
     for policy in [Policy::Coded, Policy::Parm] {
