@@ -79,6 +79,10 @@ struct Outlook {
 impl Outlook {
     /// What a job could lose by going on this one, where a lane comes free every `gap`.
     fn error(self, truth: Self, gap: Duration, now: Time) -> Duration {
+        // However short that job was, its frontend would take it to be growing older for ever.
+        if truth.would_waste.is_zero() && !self.would_waste.is_zero() {
+            return Duration::MAX;
+        }
         let [query, patient, background] =
             [0, 1, 2].map(|at| (self.opens[at] - now).abs_diff(truth.opens[at] - now));
         let query = query + gap * self.free_lanes.abs_diff(truth.free_lanes);

@@ -263,6 +263,22 @@ fn quick_queries_do_not_keep_background_jobs_of_seconds_from_ending() {
     assert_eq!(fleet.run([0.01, 0.2], 90), [0.0, 0.0], "they were stopped");
 }
 
+/// A quick model's spot checks go to servers with no job to stop, and otherwise stop the youngest. Three
+/// jobs that come together can still leave one too little time.
+#[test]
+fn background_jobs_of_seconds_end_beside_quick_queries_whatever_the_seed() {
+    let has_missed = |&seed: &u64| {
+        let (takes_ms, slow_priority) = ([0.1, 2000.0], Priority::BACKGROUND);
+        let deadlines = [DEADLINES[0], Duration::from_secs(15)];
+        let fleet =
+            &mut Fleet { takes_ms, deadlines, slow_priority, ..Fleet::new(3, 2000.0, seed) };
+        fleet.run([0.0, 0.5], 60);
+        fleet.run([0.01, 0.2], 90) != [0.0, 0.0]
+    };
+    let unlucky = Vec::from_iter((1..=24).filter(has_missed));
+    assert!(unlucky.len() <= 3, "{unlucky:?}");
+}
+
 #[test]
 fn a_deferred_query_still_stops_background_work() {
     let (takes_ms, slow_priority) = ([75.0, 2000.0], Priority::BACKGROUND);

@@ -174,7 +174,7 @@ impl Servers {
         let best =
             peers.filter_map(|it| Some((it, turn(it.server_id)?))).min_by_key(|&(it, turn)| {
                 let is_far = stays_near && it.remote.is_some();
-                (it.is_suspect(), turn, is_far, it.would_stop(), rng.random::<u32>())
+                (it.is_suspect(), turn, is_far, it.loss_if_stopped(), rng.random::<u32>())
             });
         Some(best?.0.id)
     }

@@ -1,5 +1,6 @@
 //! One connection to a server, and the jobs in flight on it.
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
 use rustc_hash::FxHashSet;
@@ -428,6 +429,11 @@ impl Link {
 
     pub fn would_stop(&self) -> Option<Duration> {
         self.load.cores?.would_stop
+    }
+
+    /// It orders servers by the age of that job now, however old each one's report is.
+    pub fn loss_if_stopped(&self) -> Option<Reverse<Time>> {
+        Some(Reverse(self.last_heard - self.would_stop()?))
     }
 
     pub fn has_backend(&self) -> bool {
