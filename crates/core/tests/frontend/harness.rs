@@ -160,6 +160,8 @@ pub struct Harness {
     pub versions: [Arc<Multiply>; 2],
     now: Time,
     pub servers: BTreeMap<LinkId, usize>,
+    /// Those of their links that have not been reported down.
+    live: BTreeSet<LinkId>,
     pub sent: Vec<Sent>,
     owners: BTreeMap<JobId, Owner>,
     pub cancelled: Vec<JobId>,
@@ -229,6 +231,7 @@ impl Harness {
             versions: [1, 2].map(|version| Arc::new(Multiply::new(version))),
             now: Time::ZERO,
             servers: BTreeMap::new(),
+            live: BTreeSet::new(),
             sent: Vec::new(),
             owners: BTreeMap::new(),
             cancelled: Vec::new(),
@@ -448,7 +451,7 @@ impl Harness {
     pub fn run_until(&mut self, ms: u64, frozen: &[LinkId]) {
         while self.now < Time::ZERO + Duration::from_millis(ms) {
             self.pause(1);
-            for link in self.servers.keys().copied().collect::<Vec<_>>() {
+            for link in self.live.clone() {
                 if !frozen.contains(&link) {
                     self.tell(link, Update::Heartbeat);
                 }
@@ -493,6 +496,9 @@ impl Harness {
     }
 
     pub fn handle(&mut self, event: Event<Multiply, i64>) {
+        if let Event::LinkDown(link) = event {
+            self.live.remove(&link);
+        }
         self.frontend.handle(event, self.now);
         while let Some(action) = self.frontend.poll_action() {
             match action {
@@ -503,6 +509,7 @@ impl Harness {
                 }
                 Action::Connect { link, address } => {
                     self.servers.insert(link, address.parse().unwrap());
+                    self.live.insert(link);
                     self.offer(link);
                 }
                 Action::Disconnect(link, why) => self.disconnected.push((link, why)),
