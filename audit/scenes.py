@@ -225,6 +225,7 @@ class Scenes:
         with self._unaware(lost):
             self.operator.expect(before)
             self.faults.lose_etcd_data(snapshot)
+            self.operator.insist("sync", "--restored")
             self.operator.model()
             self.operator.reuse_name(lost)
             self.operator.order(lost, "start", "--hold-s", 0)

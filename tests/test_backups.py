@@ -11,7 +11,7 @@ from etcd import ETCD_PROGRAMS, Etcd
 from fleets import DEMO_BUNDLE, ROOT, SECOND, Oracle
 
 GUIDE = (ROOT / "docs/recovery.md").read_text().split("## Backup and restore")[1]
-BACK_UP, RESTORE = re.findall(r"```sh\n(.*?)```", GUIDE, re.DOTALL)[:2]
+BACK_UP, RESTORE, SAY_SO = re.findall(r"```sh\n(.*?)```", GUIDE, re.DOTALL)[:3]
 
 
 def test_a_fleet_that_lost_everything_serves_as_it_did_at_its_backup(nodes, images):
@@ -44,6 +44,7 @@ def test_a_fleet_that_lost_everything_serves_as_it_did_at_its_backup(nodes, imag
             shutil.rmtree(folder)
         subprocess.run(["sh", "-ec", RESTORE], cwd=nodes.folder, env=variables, check=True)
         etcd.start()
+        nodes.run(*SAY_SO.split()[1:])
 
         nodes.server().ready()
         status, answer = request(nodes.frontend(), INFER, json_request(images[:1]))

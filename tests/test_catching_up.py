@@ -67,6 +67,7 @@ def test_nodes_that_missed_a_restore_go_back_with_it(nodes, etcd, images):
     nodes.run("rollout", "start", "2", "--hold-s=0")
     with frozen(server.process.pid, *fleet.pids("frontends")):
         etcd.lose_data()
+        nodes.run("sync", "--restored")
         etcd.pass_revisions(60)
     wait_for_answers_of(DEMO_BUNDLE, fleet, images)
 

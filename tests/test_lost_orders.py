@@ -18,7 +18,7 @@ from test_commands import models
 from test_lost_stores import classifier, wait_for_nodes_to_follow
 from test_rollouts import s3  # noqa: F401
 from test_stores import bucket  # noqa: F401
-from test_upgrade import earlier, previous  # noqa: F401
+from test_upgrade import RELEASE_0_6, earlier, previous  # noqa: F401
 from test_withdrawals import answer
 
 GONE = {"unavailable", "unknown_model"}
@@ -489,7 +489,7 @@ def test_sync_makes_an_earlier_releases_store_durable(nodes, earlier):  # noqa: 
     nodes.run("configure", "bags", "--default-min-confidence=0.7", program=earlier)
     nodes.run("undeploy", "gone", "--force", program=earlier)
     before = models(nodes)
-    assert "not yet durable" in nodes.run("status").stdout
+    assert ("not yet durable" in nodes.run("status").stdout) == (earlier != RELEASE_0_6)
     nodes.run("sync")
     nodes.etcd.lose_data()
     nodes.run("sync", place)

@@ -304,6 +304,7 @@ def test_etcds_history_brings_back_no_setting_that_a_restore_has_removed(nodes):
         nodes.run("configure", "fashion", "--most-rebuilt=1")
         for key, value in backup.items():
             etcd.control("put", key, value.strip())
+        nodes.run("sync", "--restored")
         nodes.run("configure", "fashion", "--default-deadline-ms=80")
         assert nodes.run("configure", "fashion").stdout == "fashion: default deadline 80 ms\n"
 

@@ -72,6 +72,7 @@ def test_a_compressed_malformed_request_is_told_so_during_a_short_reload(nodes, 
             shutil.rmtree(cache)
             cache.touch()
             etcd.lose_data()
+            nodes.run("sync", "--restored")
         wait_until(lambda: "has not loaded" in request(fleet, INFER, hasty)[1]["error"], "the loss")
         with connect(fleet.http) as connection:
             connection.sendall(post_head(len(body), "Content-Encoding: gzip") + body)

@@ -68,9 +68,10 @@ def test_a_deploy_if_new_does_not_undo_an_undeploy(nodes, bucket):  # noqa: F811
     assert not waiting and not models(nodes) and "left as it is" in said
 
 
-def test_a_model_that_is_kept_after_a_killed_undeploy_loses_its_mark(nodes):
+@pytest.mark.parametrize("flags", [[], ["--refill"]])
+def test_a_model_that_is_kept_after_a_killed_undeploy_loses_its_mark(nodes, flags):
     nodes.run("deploy", DEMO_BUNDLE)
     settings = nodes.folder / "store/settings/fashion"
     settings.write_text("\n" + json.dumps({"epoch": 1, "undeployed": True}))
-    nodes.run("deploy", DEMO_BUNDLE)
+    nodes.run("deploy", DEMO_BUNDLE, "--no-known-answers", *flags)
     assert not models(nodes)[0]["settings"]["undeployed"]

@@ -43,6 +43,7 @@ def test_a_malformed_request_is_told_so_during_a_short_reload(nodes, etcd, image
             shutil.rmtree(cache)
             cache.touch()
             etcd.lose_data()
+            nodes.run("sync", "--restored")
         wait_until(is_unloaded, "the restore")
         with connect(fleet.http) as connection, BareGrpc(fleet.grpc) as client:
             connection.sendall(post_head(len(body)) + body)

@@ -9,7 +9,6 @@ import pytest
 from etcd import Etcd
 from fleets import DEMO_BUNDLE, SECOND, copy_of, frozen, wait_until
 from monitoring import is_ready
-from open_bugs import final_check, open_bug
 from test_catching_up import wait_for_answers_of
 from test_commands import models
 from test_cut_off import island
@@ -124,11 +123,19 @@ def restart(etcd):
     etcd.start()
 
 
+def take_the_ledgers_orders(nodes):
+    """On an etcd that they do not belong to, as `sync` advises."""
+    advice = nodes.run("sync", check=False).stderr.rsplit("`tailcut ", 1)[1].split("`")[0]
+    assert "--from" in advice
+    nodes.run(*advice.split())
+
+
 def restored_once(nodes):
     server, fleet = on_etcd(nodes)
     nodes.etcd.pass_revisions(100)
     nodes.etcd.back_up()
     nodes.etcd.lose_data()
+    nodes.run("sync", "--restored")
     nodes.run("rollout", "start", "2", "--hold-s=0")
     return server, fleet
 
@@ -153,19 +160,20 @@ def test_a_second_restore_does_not_pass_for_one(nodes, images):
     with frozen(server.process.pid, *fleet.pids("frontends")):
         nodes.etcd.lose_data()
         restart(nodes.etcd)
+        nodes.run("sync", "--restored")
     wait_until(lambda: answer(fleet, images[:1]) == "2", "the backup's model")
 
 
-@open_bug("etcd's data is the same as that of an old disk from just after the first restore")
 def test_a_second_restore_of_one_backup_is_followed_though_it_reuses_its_token(nodes):
     server, fleet = restored_once(nodes)
     wait_for_nodes_to_follow(nodes, 2)
     with frozen(server.process.pid, *fleet.pids("frontends")):
         nodes.etcd.lose_data()
         restart(nodes.etcd)
+        nodes.run("sync", "--restored")
     nodes.run("deploy", copy_of(SECOND, nodes.folder / "shoes", model="shoes"))
     server.wait_for_log("of shoes")
-    final_check(models(nodes)[0]["current"] == "1", models(nodes))
+    assert models(nodes)[0]["current"] == "1"
 
 
 def test_a_second_restore_of_one_backup_is_followed_if_it_has_a_new_token(nodes, images):
@@ -173,8 +181,8 @@ def test_a_second_restore_of_one_backup_is_followed_if_it_has_a_new_token(nodes,
     with frozen(server.process.pid, *fleet.pids("frontends")):
         nodes.etcd.lose_data("--initial-cluster-token=second")
         restart(nodes.etcd)
+    nodes.run("sync", "--restored")
     wait_until(lambda: answer(fleet, images[:1]) == "1", "the backup's version")
-    nodes.run("sync")
     nodes.etcd.backup.unlink()
     nodes.etcd.lose_data()
     wait_until(lambda: models(nodes), "the orders to be back after a wipe")
@@ -194,6 +202,7 @@ def test_a_restore_is_followed_though_etcd_holds_several_elections(nodes, images
         etcd.lose_data()
         etcd.__exit__()
         etcd.start()
+        nodes.run("sync", "--restored")
     wait_until(lambda: answer(fleet, images[:1]) == "1", "the backup's model")
 
 
@@ -215,6 +224,7 @@ def test_the_disk_from_before_a_restore_does_not_pass_for_another_restore(nodes,
     nodes.etcd.back_up()
     keep_disk(nodes)
     nodes.etcd.lose_data("--initial-cluster-token=new")
+    nodes.run("sync", "--restored")
     nodes.run("rollout", "rollback")
     if known_to == "nodes":
         with without_bundle_store(nodes):
@@ -224,7 +234,7 @@ def test_the_disk_from_before_a_restore_does_not_pass_for_another_restore(nodes,
     else:
         with killed(server.process.pid, *fleet.pids("frontends")):
             put_disk_back(nodes)
-    nodes.run("sync")
+    take_the_ledgers_orders(nodes)
     assert models(nodes)[0]["current"] == "1"
 
 
@@ -235,13 +245,14 @@ def test_the_disk_from_between_two_restores_is_known_though_an_old_ledger_was_co
     nodes.etcd.back_up()
     copy(bundles, backup)
     nodes.etcd.lose_data("--initial-cluster-token=first")
-    nodes.run("sync")
+    nodes.run("sync", "--restored")
     keep_disk(nodes)
     copy(backup, bundles)
     nodes.etcd.lose_data("--initial-cluster-token=second")
+    nodes.run("sync", "--restored")
     nodes.run("deploy", SECOND)
     put_disk_back(nodes)
-    nodes.run("sync")
+    take_the_ledgers_orders(nodes)
     assert list(models(nodes)[0]["versions"]) == ["1", "2"]
 
 
@@ -254,7 +265,7 @@ def test_an_old_ledger_that_is_put_back_makes_no_version_serve(nodes, images, un
     with_version_2 = ledger.read_bytes()
     if undone_by == "restore":
         nodes.etcd.lose_data("--initial-cluster-token=new")
-        nodes.run("sync")
+        nodes.run("sync", "--restored")
     else:
         nodes.run("rollout", "rollback")
     wait_until(lambda: answer(fleet, images[:1]) == "1", "the first version")

@@ -1,12 +1,8 @@
 """Which version gets the traffic of one that is undeployed."""
 
-from contextlib import suppress
-from subprocess import TimeoutExpired
-
 import pytest
 
-from fleets import DEMO_BUNDLE, TAILCUT, copy_of
-from open_bugs import final_check, open_bug
+from fleets import DEMO_BUNDLE, TAILCUT, copy_of, digest_of
 from test_commands import models
 from test_upgrade import oldest  # noqa: F401
 
@@ -128,13 +124,19 @@ def test_a_rollback_that_is_stuck_can_be_given_up(nodes):
     assert models(nodes)[0]["current"] == "3"
 
 
-@open_bug("a rollout that took its place would lose the rollback if it failed")
 def test_a_rollback_that_is_stuck_holds_up_no_start_without_a_canary(nodes):
     roll_back_in_vain(nodes, is_stuck=True)
-    start = nodes.start("rollout", "start", "3", "--hold-s=0", "--detach")
-    with suppress(TimeoutExpired):
-        assert start.process.wait(30) == 0
-    final_check(start.process.poll() == 0, start.log.read_text())
+    assert "rolled out 1 -> 3" in nodes.run("rollout", "start", "3", "--hold-s=0").stdout
+    assert models(nodes)[0]["current"] == "3"
+
+
+def test_the_rollback_goes_on_if_the_start_that_took_its_place_fails(nodes):
+    roll_back_in_vain(nodes, is_stuck=True)
+    (nodes.folder / "store/bundles" / digest_of(nodes.folder / "3") / "model.onnx").unlink()
+    failed = nodes.run("rollout", "start", "3", "--hold-s=0", check=False)
+    assert failed.returncode and "the rollback to version 1 goes on" in failed.stderr
+    rollout = models(nodes)[0]["rollout"]
+    assert (rollout["to"], rollout["reverts"]) == ("1", True)
 
 
 def test_the_operator_chooses_among_untried_versions_even_with_no_servers(nodes):

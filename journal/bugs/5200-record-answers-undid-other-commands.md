@@ -14,7 +14,7 @@
 The other commands decide inside their transactions, but two more had this mistake:
 
 - `deploy --if-new` looked before its upload, so it could bring back a model that was undeployed meanwhile. It now looks at the write.
-- An `undeploy` that was killed between its last two writes left a live model marked as undeployed, and deploying it again did not clear that. A merge of two orders would then have dropped the model. On etcd those are now one write, and any write of an open model's record clears the mark.
+- An `undeploy` that was killed between its last two writes left a live model marked as undeployed, and deploying it again did not clear that. A merge of two orders would then have dropped the model. On etcd those are now one write, and any write of an open model's record clears the mark. `deploy --refill` skipped that write if the record was otherwise unchanged, which a later independent test found.
 
 **Tests.** `tests/test_overtaken_commands.py` runs the other command while an upload waits.
 

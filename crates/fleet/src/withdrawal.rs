@@ -9,7 +9,7 @@ use tailcut_secure::Dialer;
 use tokio::time::{Instant, sleep};
 
 use crate::processes::{Process, Processes, with_partners, without_outvoted};
-use crate::records::{Contents, GRACE, Kind, Member, Report, VOTE_TERM};
+use crate::records::{CommandMemory, Contents, GRACE, Kind, Member, Report, VOTE_TERM};
 use crate::server_link::{Reply, push};
 use crate::status::warnings;
 use crate::store::Store;
@@ -139,8 +139,10 @@ pub async fn confirm(
     ended: Ended<'_>,
     are_down: bool,
 ) -> Result<Unconfirmed> {
-    let read =
-        async || anyhow::Ok(OrderEffect { model, ended, contents: Contents::read(store).await? });
+    let read = async || {
+        let contents = Contents::of(&CommandMemory::read(store, model).await?);
+        anyhow::Ok(OrderEffect { model, ended, contents })
+    };
     let (given, began) = (read().await?, Instant::now());
     // By their records' keys, once the order has been pushed.
     let mut acknowledged = None::<BTreeSet<String>>;

@@ -1,14 +1,15 @@
 //! Small files beside the bundles, which several processes may replace.
 
 use std::fs::{self, File, Permissions};
-use std::io::{self, Write};
+use std::io::{self, Read, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
-use anyhow::{Result, anyhow, ensure};
-use object_store::{Error, ObjectStoreExt, PutMode, UpdateVersion};
-use tokio::task::spawn_blocking;
+use anyhow::{Context, Result, anyhow, ensure};
+use object_store::{Error, ObjectStore, ObjectStoreExt, PutMode, UpdateVersion};
+use tempfile::NamedTempFile;
 
+use super::shared_folder::call_apart;
 use super::storage::BundleStore;
 use crate::files::draft_in;
 
@@ -16,73 +17,128 @@ use crate::files::draft_in;
 const LARGEST_FILE: u64 = 64 << 20;
 const LOCK_FILE: &str = ".orders.lock";
 
-pub struct SmallFile {
-    pub content: Vec<u8>,
-    version: UpdateVersion,
+/// Those of one bundle store. No call blocks its thread, so each can be given up.
+pub enum SmallFiles {
+    Folder(String),
+    Bucket(Box<dyn ObjectStore>),
 }
 
-impl BundleStore {
-    /// `None` if it is missing or we may not read it. S3 tells those apart only for those who may list.
-    pub async fn get_small(&self, name: &str) -> Result<Option<SmallFile>> {
-        let found = match self.objects.get(&name.into()).await {
-            Err(Error::NotFound { .. } | Error::PermissionDenied { .. }) => return Ok(None),
-            found => found.map_err(|error| anyhow!("{error}"))?,
-        };
-        ensure!(found.meta.size <= LARGEST_FILE, "`{name}` is larger than it can be; delete it");
-        let version = UpdateVersion { e_tag: found.meta.e_tag.clone(), version: None };
-        Ok(Some(SmallFile { content: found.bytes().await?.into(), version }))
+pub struct SmallFile {
+    pub content: Vec<u8>,
+    e_tag: Option<String>,
+}
+
+impl SmallFiles {
+    pub fn open(location: &str) -> Result<Self> {
+        Ok(match location.contains("://") {
+            true => Self::Bucket(BundleStore::open(location)?.objects),
+            false => Self::Folder(location.into()),
+        })
     }
 
-    pub async fn put_small(&self, name: &str, content: Vec<u8>) -> Result<()> {
-        let stored = self.objects.put(&name.into(), content.into()).await;
-        stored.map(drop).map_err(|error| anyhow!("{error}"))
-    }
-
-    /// Durably writes `new` if the file is still the `old` one, and says whether it did.
-    pub async fn swap_small(
-        &self,
-        name: &str,
-        old: Option<SmallFile>,
-        new: Vec<u8>,
-    ) -> Result<bool> {
-        if !self.location.contains("://") {
-            let (dir, name) = (self.location.clone(), name.to_owned());
-            let old = old.map(|it| it.content);
-            return spawn_blocking(move || swap_in_folder(dir.as_ref(), &name, old, &new)).await?;
+    /// `None` if it is missing, or S3 refuses it. S3 tells those apart only for those who may list.
+    pub async fn get(&self, name: &str) -> Result<Option<SmallFile>> {
+        match self {
+            Self::Folder(dir) => {
+                let name = name.to_owned();
+                let content = call_apart(dir, move |dir| read_in_folder(dir, &name)).await??;
+                Ok(content.map(|content| SmallFile { content, e_tag: None }))
+            }
+            Self::Bucket(objects) => {
+                let found = match objects.get(&name.into()).await {
+                    Err(Error::NotFound { .. } | Error::PermissionDenied { .. }) => {
+                        return Ok(None);
+                    }
+                    found => found.map_err(|error| anyhow!("{error}"))?,
+                };
+                check_size(name, found.meta.size)?;
+                let e_tag = found.meta.e_tag.clone();
+                Ok(Some(SmallFile { content: found.bytes().await?.into(), e_tag }))
+            }
         }
-        let mode = match old {
-            None => PutMode::Create,
-            Some(old) if old.version.e_tag.is_some() => PutMode::Update(old.version),
-            Some(_) => PutMode::Overwrite,
+    }
+
+    pub async fn put(&self, name: &str, content: Vec<u8>) -> Result<()> {
+        match self {
+            Self::Folder(dir) => {
+                let name = name.to_owned();
+                let put = move |dir: &Path| {
+                    synced_draft(dir, &content)?.persist(dir.join(name))?;
+                    Ok(File::open(dir)?.sync_all()?)
+                };
+                call_apart(dir, put).await?
+            }
+            Self::Bucket(objects) => {
+                let stored = objects.put(&name.into(), content.into()).await;
+                stored.map(drop).map_err(|error| anyhow!("{error}"))
+            }
+        }
+    }
+
+    /// Durably writes `new` if the file is still the `old` one, and says whether it did. An S3 that
+    /// has no conditional writes takes it in any case.
+    pub async fn swap(&self, name: &str, old: Option<SmallFile>, new: Vec<u8>) -> Result<bool> {
+        let objects = match self {
+            Self::Bucket(objects) => objects,
+            Self::Folder(dir) => {
+                let (name, old) = (name.to_owned(), old.map(|it| it.content));
+                return call_apart(dir, move |dir| swap_in_folder(dir, &name, old, &new)).await?;
+            }
         };
-        match self.objects.put_opts(&name.into(), new.clone().into(), mode.into()).await {
+        let mode = match old.map(|it| it.e_tag) {
+            None => PutMode::Create,
+            Some(None) => PutMode::Overwrite,
+            Some(e_tag) => PutMode::Update(UpdateVersion { e_tag, version: None }),
+        };
+        match objects.put_opts(&name.into(), new.clone().into(), mode.into()).await {
             Ok(_) => Ok(true),
             Err(Error::Precondition { .. } | Error::AlreadyExists { .. }) => Ok(false),
-            // Not every S3 has conditional writes.
             Err(error)
                 if matches!(error, Error::NotImplemented { .. })
                     || error.to_string().contains("501 Not Implemented") =>
             {
-                self.put_small(name, new).await.map(|()| true)
+                self.put(name, new).await.map(|()| true)
             }
             Err(error) => Err(anyhow!("{error}")),
         }
     }
 }
 
+fn check_size(name: &str, bytes: u64) -> Result<()> {
+    ensure!(bytes <= LARGEST_FILE, "`{name}` is larger than it can be; delete it");
+    Ok(())
+}
+
+fn read_in_folder(dir: &Path, name: &str) -> Result<Option<Vec<u8>>> {
+    let file = match File::open(dir.join(name)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        opened => opened.with_context(|| format!("cannot open `{name}`"))?,
+    };
+    let mut content = Vec::new();
+    file.take(LARGEST_FILE + 1).read_to_end(&mut content)?;
+    check_size(name, content.len() as u64)?;
+    Ok(Some(content))
+}
+
+/// Whoever may read the folder may read this too, whatever our umask, since nodes must.
+fn synced_draft(dir: &Path, content: &[u8]) -> Result<NamedTempFile> {
+    let readers = fs::metadata(dir).context("there is no such folder here")?.permissions().mode();
+    let mut draft = draft_in(dir)?;
+    let mode = draft.as_file().metadata()?.permissions().mode() | readers & 0o044;
+    // Some mounts have no modes.
+    let _ = draft.as_file().set_permissions(Permissions::from_mode(mode));
+    draft.write_all(content).and_then(|()| draft.as_file().sync_all())?;
+    Ok(draft)
+}
+
 fn swap_in_folder(dir: &Path, name: &str, old: Option<Vec<u8>>, new: &[u8]) -> Result<bool> {
     // A process that freezes with the lock holds the others up, so no sync is done under it.
-    let mut draft = draft_in(dir)?;
-    draft.write_all(new).and_then(|()| draft.as_file().sync_all())?;
+    let draft = synced_draft(dir, new)?;
     // NFS grants an exclusive lock only to a writer, and the next one may be another user.
     let lock = File::options().append(true).create(true).open(dir.join(LOCK_FILE))?;
     let _ = lock.set_permissions(Permissions::from_mode(0o666));
     lock.lock()?;
-    let now = match fs::read(dir.join(name)) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => None,
-        read => Some(read?),
-    };
-    if now != old {
+    if read_in_folder(dir, name)? != old {
         return Ok(false);
     }
     draft.persist(dir.join(name))?;

@@ -26,6 +26,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 use super::cache;
+use super::shared_folder::call_apart;
 use crate::files::draft_in;
 use crate::store::Address;
 use crate::validation::check_name;
@@ -38,7 +39,7 @@ const LONGEST_SILENCE: Duration = Duration::from_secs(30);
 const SLOWEST_UPLOAD_BYTES_PER_S: u64 = 20_000;
 
 pub struct BundleStore {
-    pub(super) location: String,
+    location: String,
     pub(super) objects: Box<dyn ObjectStore>,
 }
 
@@ -69,7 +70,8 @@ pub fn location(stored_in: Option<&str>, store: &Address) -> Result<String> {
 /// Whether the place has that bundle, sound or damaged.
 pub async fn is_stored(location: &str, digest: &str) -> Result<bool> {
     if !location.contains("://") {
-        return Ok(Path::new(location).join(digest).is_dir());
+        let digest = digest.to_owned();
+        return call_apart(location, |folder| folder.join(digest).is_dir()).await;
     }
     let (store, path) = (BundleStore::open(location)?, format!("{digest}/{MANIFEST_FILE}").into());
     match store.read(&path, store.objects.get(&path)).await {
@@ -92,6 +94,12 @@ fn take_memory(file: &File, bytes: u64) -> Result<()> {
 }
 
 impl BundleStore {
+    /// [Opens](Self::open) it without blocking this thread.
+    pub async fn open_apart(location: String) -> Result<Self> {
+        call_apart(&location.clone(), move |_| Self::open(&location)).await?
+    }
+
+    /// It blocks if a folder hangs.
     pub fn open(location: &str) -> Result<Self> {
         let objects: Box<dyn ObjectStore> = match location.split_once("://") {
             None => {

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 
 use crate::processes::Processes;
-use crate::records::{Model, Placement, Report, Settings};
+use crate::records::{Model, OrdersLost, Placement, Report, Settings, Transaction};
 use crate::rollout::Driver;
 use crate::status::ModelStatus;
 use crate::store::{Forbidden, Store, StoreArgs};
@@ -88,6 +88,16 @@ pub fn block_on<T>(command: impl Future<Output = Result<T>>) -> Result<T> {
     ended
 }
 
+#[derive(Debug, thiserror::Error)]
+#[error("`{0}` was undeployed meanwhile")]
+pub struct Undeployed(pub String);
+
+/// The record of a model that this command has already found, with any order that it has given.
+pub async fn find_model(store: &dyn Store, name: &str) -> Result<Model> {
+    let model = Transaction::of(store, name).await?.model()?;
+    Ok(model.ok_or_else(|| Undeployed(name.into()))?)
+}
+
 /// Shows progress until the rollout ends or is held. It drives the rollout too, so that one can
 /// finish in a fleet that has no frontend yet.
 pub async fn follow_rollout(
@@ -103,11 +113,10 @@ pub async fn follow_rollout(
         }
         let mut line = status.rollout_line().unwrap_or_default();
         let stepped = async {
+            // No step is taken from a state that has lost our order.
+            find_model(store, &status.model.name).await?;
             let fleet = driver.step(store).await?;
-            anyhow::Ok(ModelStatus::new(
-                Model::find(store, Some(&status.model.name)).await?,
-                &fleet,
-            ))
+            anyhow::Ok(ModelStatus::new(find_model(store, &status.model.name).await?, &fleet))
         };
         match stepped.await {
             Ok(now) => status = now,
@@ -116,7 +125,7 @@ pub async fn follow_rollout(
                     "the rollout has stopped; run this again with the current admin token",
                 ));
             }
-            Err(error) if matches!(Model::exists(store, &status.model.name).await, Ok(false)) => {
+            Err(error) if error.is::<OrdersLost>() || error.is::<Undeployed>() => {
                 return Err(error);
             }
             Err(error) => line = format!("waiting for the store: {error:#}"),

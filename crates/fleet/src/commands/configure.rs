@@ -2,7 +2,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 
-use super::common::{AbsentArgs, LOOK_EVERY, PATIENCE, block_on, share, wait_for_nodes};
+use super::common::{
+    AbsentArgs, LOOK_EVERY, PATIENCE, block_on, find_model, share, wait_for_nodes,
+};
 use super::durable::{self, IfDown};
 use crate::records::{Defaults, Kind, Model, Placement, Report, Settings, Transaction};
 use crate::status::{FenceStatus, is_serving, warnings};
@@ -250,8 +252,7 @@ impl Args {
         let (name, began) = (&self.model, Instant::now());
         loop {
             let nodes = Report::list(store).await?;
-            let model = Model::list(store).await?.into_iter().find(|it| it.name == *name);
-            let model = model.with_context(|| format!("`{name}` was undeployed meanwhile"))?;
+            let model = find_model(store, name).await?;
             if nodes.iter().all(|node| is_done(&model, node)) || began.elapsed() >= patience {
                 return Ok((model, nodes));
             }

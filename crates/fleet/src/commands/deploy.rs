@@ -8,14 +8,14 @@ use tailcut_bundle::{Bundle, Manifest, PARITY_FILE};
 use tailcut_core::frontend::Config;
 
 use super::common::{block_on, wait_for_nodes};
-use super::durable::{catch_up, refusal};
+use super::durable::{catch_up, follow_bundles, refusal};
 use super::interface::{self, Interfaces};
 use super::refill;
 use crate::bundles::BundleStore;
 use crate::files::create_dir_durably;
 use crate::hints::complete;
 use crate::records::{
-    Contents, Defaults, LedgerError, Model, Reconciler, Report, Settings, Transaction, Version,
+    Defaults, LedgerError, Model, Reconciler, Report, Settings, Transaction, Version,
 };
 use crate::status::warnings;
 use crate::store::{Address, Store, StoreArgs, full_location};
@@ -249,11 +249,13 @@ impl Deployment<'_> {
             if model.versions.insert(version_name.clone(), version.clone()).is_none() {
                 model.untried.insert(version_name.clone());
             }
+            let is_half_undeployed = model.closing || transaction.settings()?.undeployed;
             // Many hosts refill their own copies at once, and each write would make all others try again.
-            if refill && stored.as_ref() == Some(&model) {
+            if refill && stored.as_ref() == Some(&model) && !is_half_undeployed {
                 return Ok(stored);
             }
             if let Some(model) = transaction.write_model(model).await? {
+                follow_bundles(store).await;
                 return Ok(Some(model));
             }
         }
@@ -290,7 +292,7 @@ impl Deployment<'_> {
             )?;
             answers = Some(kept.clone());
         }
-        place_ledger(store, &location, bundle, refill).await?;
+        place_ledger(store, &location, refill).await?;
 
         let output = manifest.outputs().next().context("the model has no output")?;
         let row = output.shape.get(1..).unwrap_or_default();
@@ -320,33 +322,24 @@ async fn catch_up_if_possible(store: &dyn Store, location: Option<&str>) -> Resu
     }
 }
 
-/// The orders go where the store's first bundle does. They follow a later one to its `location` if their
-/// own is out of reach, or is left with no other bundle.
-async fn place_ledger(
-    store: &dyn Store,
-    location: &str,
-    bundle: &Bundle,
-    refill: bool,
-) -> Result<()> {
+/// The orders go where the store's first bundle does. If they are out of reach, they move to this
+/// bundle's `location` only if that has a copy of them, or the operator says that they were lost.
+async fn place_ledger(store: &dyn Store, location: &str, refill: bool) -> Result<()> {
     if store.fleet_name().is_none() {
         return Ok(());
     }
     let reconciler = Reconciler::new(store, Some(location));
-    let (caught_up, now) = (catch_up(&reconciler).await, Contents::read(store).await?);
-    let mut versions = now.models.values().flat_map(|it| it.versions.values());
-    let is_elsewhere = now.ledger_location().is_some_and(|it| it != location);
-    let is_in_use = versions.any(|it| {
-        it.stored_in.as_deref() == now.ledger_location() && it.digest != bundle.digest_hex()
-    });
-    let is_out_of_reach =
-        caught_up.as_ref().is_err_and(|it| it.downcast_ref().is_some_and(LedgerError::is_outage));
-    if !(is_out_of_reach && (is_elsewhere || refill)) {
-        caught_up.map_err(refusal)?;
-        if !now.is_blank() && (!is_elsewhere || is_in_use) {
-            return Ok(());
+    let must_move = match catch_up(&reconciler).await {
+        Ok(done) => done.ledger.is_none(),
+        Err(error)
+            if LedgerError::is_outage(&error)
+                && (refill || reconciler.has_ledger_in(location).await?) =>
+        {
+            true
         }
-    }
-    reconciler.move_to(location).await
+        Err(error) => return Err(refusal(error)),
+    };
+    if must_move { reconciler.move_to(location).await } else { Ok(()) }
 }
 
 /// A place that lacks bundles which the store says are there may only have the name of the one that

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Result, anyhow, ensure};
 use tokio::time::sleep;
 
-use crate::records::{Ledger, LedgerError, Reconciled, Reconciler, without_ledger};
+use crate::records::{CommandMemory, Contents, Ledger, LedgerError, Reconciled, Reconciler};
 use crate::store::{Store, StoreArgs};
 
 /// How long a withdrawal waits to read the ledger, which is all that it needs of the bundle store before it acts.
@@ -38,14 +38,27 @@ pub async fn catch_up(reconciler: &Reconciler<'_>) -> Result<Reconciled> {
 
 /// For an error of [`catch_up`].
 pub fn refusal(error: anyhow::Error) -> anyhow::Error {
-    if !error.downcast_ref().is_some_and(LedgerError::is_outage) {
+    if !LedgerError::is_outage(&error) {
         return error;
     }
     anyhow!(
         "{error}, so no order was given\n\
          hint: commands must read and write the bundle store, so mount it here, or check the AWS_* \
-         variables; if it has moved or was lost, deploy again with `--bundle-store` or `--refill`"
+         variables; if only that file was lost, run `tailcut sync`; if the bundle store has moved or \
+         was lost, deploy again with `--bundle-store` and `--refill`"
     )
+}
+
+/// After an order that may have taken the last version out of the ledger's bundle store.
+pub async fn follow_bundles(store: &dyn Store) {
+    if store.fleet_name().is_some()
+        && let Err(error) = Reconciler::new(store, None).follow_bundles().await
+    {
+        eprintln!(
+            "warning: the orders are still in a bundle store that has no version left, so keep that \
+             until `tailcut sync` has moved them: {error:#}"
+        );
+    }
 }
 
 pub async fn run<T>(
@@ -63,22 +76,17 @@ pub async fn run<T>(
     if is_withdrawal {
         (reconciler.patience, reconciler.records) = (URGENT_PATIENCE, false);
     }
-    let ledger = match catch_up(&reconciler).await {
-        Ok(done) => done.ledger,
-        Err(error) if is_withdrawal && error.is::<LedgerError>() => None,
-        Err(error) => return Err(refusal(error)),
-    };
-    if let Some(ledger) = &ledger {
-        let patience = if is_withdrawal { TIME_TO_RECORD } else { Ledger::PATIENCE };
-        // etcd may be wiped while the command runs.
-        (reconciler.location, reconciler.patience) = (Some(&*ledger.location), patience);
+    match catch_up(&reconciler).await {
+        Err(error) if !(is_withdrawal && error.is::<LedgerError>()) => return Err(refusal(error)),
+        _ => {}
     }
+    let found = Contents::read(store).await?;
+    // etcd may be wiped while the command runs.
+    reconciler.location = found.ledger_location().or(reconciler.location);
+    reconciler.patience = if is_withdrawal { TIME_TO_RECORD } else { Ledger::PATIENCE };
+    let command = CommandMemory::new(&found, is_withdrawal).during(command);
     let result;
-    (result, reconciler.remembered) = if is_withdrawal {
-        recording_steps(store, without_ledger(command)).await
-    } else {
-        (recording_steps(store, command).await, Vec::new())
-    };
+    (result, reconciler.remembered) = recording_steps(store, command).await;
     reconciler.records = true;
     match (reconciler.run().await, result) {
         (Ok(Reconciled { ledger: None, .. }), result) => {
@@ -93,13 +101,15 @@ pub async fn run<T>(
                 done.recovered.is_empty(),
                 "etcd lost orders while this ran, and they are back now\nhint: run this again"
             );
+            follow_bundles(store).await;
             Ok(value)
         }
         (Ok(_), Err(error)) => Err(error),
         (Err(why), result) => {
-            let (why, doubt) = (why.to_string(), "the order is in effect, but is not yet durable");
-            let why = why.lines().next().unwrap_or_default();
-            let doubt = format!("{doubt}: {why}\nhint: run `tailcut sync` once that is mended");
+            let why = why.to_string();
+            let hint = "hint: run `tailcut sync` once that is mended";
+            let (why, hint) = why.split_once('\n').unwrap_or((&why, hint));
+            let doubt = format!("the order is in effect, but is not yet durable: {why}\n{hint}");
             match result {
                 Ok(_) if if_down != IfDown::ActAndWarn => Err(anyhow!(doubt)),
                 Ok(_) => result.inspect(|_| eprintln!("warning: {doubt}")),

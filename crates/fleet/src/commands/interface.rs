@@ -93,7 +93,7 @@ impl Interfaces {
         for Version { digest, stored_in, .. } in unknown.filter(|_| model.current != to) {
             let manifest = async {
                 let location = bundles::location(stored_in.as_deref(), store)?;
-                BundleStore::open(&location)?.manifest(digest).await
+                BundleStore::open_apart(location).await?.manifest(digest).await
             };
             match tokio::time::timeout(FETCH_WITHIN, manifest).await {
                 Ok(Ok(manifest)) => drop(found.0.insert(digest.clone(), offers(&manifest))),

@@ -3,8 +3,8 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 
 use super::common::{
-    AbsentArgs, FROM_WITHDRAWN, PATIENCE, began, follow_rollout, servers_for_rollout, share,
-    wait_for_nodes,
+    AbsentArgs, FROM_WITHDRAWN, PATIENCE, began, find_model, follow_rollout, servers_for_rollout,
+    share, wait_for_nodes,
 };
 use super::durable::IfDown;
 use super::interface::Interfaces;
@@ -18,6 +18,7 @@ use crate::withdrawal::Ended;
 /// Below this share of mirrored queries, a new version serves only by force.
 const LEAST_AGREEMENT: f64 = 0.8;
 const TIME_TO_FOLLOW: Duration = Duration::from_secs(1);
+const TIME_TO_GO_BACK: Duration = Duration::from_secs(5);
 const OTHER_TENSORS: &str =
     "deploy it under another model name, or pass `--new-tensors` if no client minds";
 
@@ -373,7 +374,13 @@ async fn give(order: &Order, store: &dyn Store) -> Result<String> {
     }
     // A way back that stops leaves no outcome of its own, and the line tells of the rollout before.
     let is_going_back = model.rollout.as_ref().is_some_and(|rollout| rollout.reverts);
-    let why = if is_going_back { "going back was stopped; it can be ordered again" } else { &line };
+    let why = match &model.rollout {
+        Some(Rollout { instead_of: Some(back), .. }) => {
+            format!("version {goal} was given up, so the rollback to version {back} goes on")
+        }
+        _ if is_going_back => "going back was stopped; it can be ordered again".into(),
+        _ => line.clone(),
+    };
     if is_going_back && !is_under_way && current != goal {
         once::forget(store, &name, goal).await?;
     }
@@ -398,7 +405,8 @@ fn mirror_of(model: &Model) -> Option<u64> {
     model.rollout.as_ref().filter(is_mirror).filter(|_| !model.is_rolling_back()).map(|it| it.began)
 }
 
-/// Sees the current version out, before the next rollout begins. One with no canary can do that too.
+/// Sees the current version out, before the next rollout begins. One with no canary can do that too,
+/// so it waits only briefly for a rollback to load.
 async fn finish_withdrawal(
     store: &dyn Store,
     start: &Start,
@@ -409,7 +417,21 @@ async fn finish_withdrawal(
     model.version(version)?;
     refill::check_followed(fleet, &model)?;
     let withdrawn = model.current.clone();
-    let after = follow_rollout(store, args, ModelStatus::new(model, fleet)).await?.model;
+    let is_direct = !start.plan().has_trial() || start.goes_back(&model);
+    let stuck = async {
+        loop {
+            tokio::time::sleep(TIME_TO_GO_BACK).await;
+            if let Ok(now) = find_model(store, &model.name).await
+                && now.rollout.as_ref().is_some_and(Rollout::is_loading_the_way_back)
+            {
+                return now;
+            }
+        }
+    };
+    let after = tokio::select! {
+        ended = follow_rollout(store, args, ModelStatus::new(model.clone(), fleet)) => ended?.model,
+        now = stuck, if is_direct => now,
+    };
     ensure!(
         after.current != withdrawn || !start.plan().has_trial() || start.goes_back(&after),
         "the order to leave version {withdrawn} was stopped, and it is still serving\n\

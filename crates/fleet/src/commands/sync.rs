@@ -4,15 +4,21 @@ use anyhow::{Result, bail, ensure};
 use hex::FromHex;
 
 use super::common::block_on;
-use super::durable::catch_up;
-use crate::records::{Contents, Reconciler, StoreId};
+use super::durable::{catch_up, follow_bundles};
+use crate::records::{Contents, LedgerError, Reconciled, Reconciler, StoreId};
 use crate::store::StoreArgs;
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
-    /// Fill an empty etcd with the orders of this store, though they were given on another cluster of
-    /// etcd. The id ends the name of their file in the bundle store
-    #[arg(long, value_name = "ID", requires = "bundle_store", value_parser = |it: &str| StoreId::from_hex(it))]
+    /// etcd was restored from a backup, so go on from what it has, and undo the orders given since.
+    /// An etcd at other addresses becomes a fleet of its own, and the first fleet keeps its orders
+    // Off, as an etcd that has lost orders looks the same, and they must then come back. Use it as the
+    // last step of each restore (journal 5210).
+    #[arg(long, conflicts_with = "from")]
+    restored: bool,
+    /// Give this etcd the orders of this store, though they were given on another cluster of etcd.
+    /// The id ends the name of their file in the bundle store
+    #[arg(long, value_name = "ID", value_parser = |it: &str| StoreId::from_hex(it))]
     from: Option<StoreId>,
     #[command(flatten)]
     store: StoreArgs,
@@ -27,9 +33,18 @@ pub fn run(args: Args) -> Result<()> {
     block_on(async {
         let mut reconciler = Reconciler::new(&*store, location.as_deref());
         reconciler.store_id = args.from;
-        let ledger = catch_up(&reconciler).await?.ledger;
-        let key = Contents::read(&*store).await?.key;
-        let Some((ledger, key)) = ledger.zip(key) else {
+        if let Some(id) = args.from {
+            reconciler.claim(id).await?;
+        }
+        if args.restored && reconciler.restore().await? {
+            eprintln!(
+                "note: the etcd that this backup came from may still be in use elsewhere, so its \
+                 orders were left as they are, and this is now a fleet of its own"
+            );
+        }
+        let ledger = catch_up_or_begin_anew(&reconciler).await?.ledger;
+        let now = Contents::read(&*store).await?;
+        let Some((ledger, key)) = ledger.zip(now.key) else {
             bail!(
                 "etcd is empty, and no orders of its own were found\n\
                  hint: name the bundle store with `--bundle-store`, and check the `/NAME` in `--store`"
@@ -43,7 +58,27 @@ pub fn run(args: Args) -> Result<()> {
             key.can_sign(store.admin_token()),
             "only the admin may record orders\nhint: set TAILCUT_ADMIN_TOKEN"
         );
+        if let Some(why) = now.damage.values().next() {
+            eprintln!("warning: the bundle store has no copy to mend this with: {why}");
+        }
         println!("etcd and `{}` hold the same orders", ledger.path(key.id()));
+        follow_bundles(&*store).await;
         Ok(())
     })
+}
+
+async fn catch_up_or_begin_anew(reconciler: &Reconciler<'_>) -> Result<Reconciled> {
+    let missing = match catch_up(reconciler).await {
+        Err(error) if LedgerError::is_missing(&error) => error,
+        ended => return ended,
+    };
+    ensure!(
+        reconciler.replace_missing_ledger().await?,
+        "{missing}\n\
+         hint: mount the bundle store here, or check the AWS_* variables; if that file is really lost, \
+         run `tailcut sync --restored`"
+    );
+    let done = catch_up(reconciler).await?;
+    eprintln!("warning: the file of orders was missing, so it was begun anew from what etcd has");
+    Ok(done)
 }

@@ -1,6 +1,6 @@
 //! Keeps a node to the orders that etcd has lost, and has it put them back if it may.
 //!
-//! It knows of them from the [`Ledger`], which it reads whenever etcd may have gone back, and from its
+//! It knows of them from the [`Ledger`], which it reads at each new connection or term, and from its
 //! own earlier readings of etcd. No change in etcd waits for the ledger, unless the node has no model yet.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -13,15 +13,17 @@ use tokio::time::sleep;
 use super::context::Context;
 use super::view::Recovery;
 use crate::backoff::Backoff;
-use crate::records::{Clusters, Contents, Ledger, Order, Reconciler, Recorded, StoreId, StoreKey};
+use crate::records::{Contents, Kind, Ledger, Order, Reconciler, Recorded, StoreId, StoreKey};
 use crate::session::Session;
 use crate::store::Snapshot;
 
 const TIME_TO_READ: Duration = Duration::from_secs(10);
+/// A node that starts waits for this one, even if it could do without the ledger.
+const FIRST_TIME_TO_READ: Duration = Duration::from_secs(2);
 /// The first frontend has this long to put lost orders back, before the other nodes try.
 const HEAD_START: Duration = Duration::from_secs(2);
 /// Between the first frontend's tries to write to the ledger, which it may have no right to.
-const RECORD_EVERY: Duration = Duration::from_secs(60);
+const RECORD_EVERY: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Default)]
 enum Fetch {
@@ -39,8 +41,6 @@ pub struct Orders {
     /// By model, the furthest that we have seen etcd come.
     remembered: BTreeMap<String, Order>,
     home: Option<(StoreKey, String)>,
-    /// The etcd clusters that we have been on, for when the ledger cannot say.
-    clusters: Clusters,
     connection: Connection,
     /// For which the ledger was last asked, with its store and its location.
     asked_for: Option<(Connection, StoreId, String)>,
@@ -97,29 +97,22 @@ impl Orders {
         };
         let asked_for = Some((self.connection, key.id(), location.clone()));
         if std::mem::replace(&mut self.asked_for, asked_for) != self.asked_for {
-            let is_needed = contents.is_being_refilled()
-                || contents.election.is_some_and(|it| it.may_have_lost_writes());
-            let is_running = self.home.is_some();
-            self.fetches = is_needed.then(|| fetch(session.clone(), snapshot.clone(), is_running));
-            self.fetch = if is_needed { Fetch::UnderWay } else { Fetch::Done };
+            self.fetches = Some(fetch(session.clone(), snapshot.clone(), self.home.is_some()));
+            self.fetch = Fetch::UnderWay;
         }
         self.home = Some((key.clone(), location));
-        // Only the ledger knows whether this is a restore, or a cluster that the store has been on before.
-        let seems_undone = |it: &Order| contents.lacks(it) && !contents.has_lost(it);
-        if matches!(self.fetch, Fetch::UnderWay) && self.remembered.values().any(seems_undone) {
-            return None;
-        }
+        // A store that names no ledger may have none, in a bundle store that this node never needs.
+        let needs_ledger =
+            contents.is_being_refilled() || contents.ledger.is_some() && contents.may_lack_orders();
 
         // Once the ledger has been read, only its word can add to an order that came later than ours.
         let is_done = matches!(self.fetch, Fetch::Done);
         let is_ahead = |it: &Order| {
-            contents.order_of(&it.name).is_some_and(|now| now.position() < it.position())
+            contents.order_of(&it.name).is_none_or(|now| now.position() < it.position())
         };
         self.remembered.retain(|_, it| contents.has_lost(it) && (!is_done || is_ahead(it)));
         let ahead = Vec::from_iter(self.remembered.values().cloned());
-        contents.election.iter().for_each(|now| self.clusters.add(now.cluster, now.restores));
         for order in contents.orders() {
-            let order = Order { clusters: self.clusters.clone(), ..order };
             self.remembered.entry(order.name.clone()).or_insert(order);
         }
 
@@ -142,8 +135,7 @@ impl Orders {
         self.lost = lost;
         let recovery = (!self.lost.is_empty() || contents.is_being_refilled())
             .then(|| Recovery { home: self.home.clone(), remembered: ahead });
-        // A store that names no ledger may have none, in a bundle store that this node never needs.
-        let is_in_doubt = if contents.ledger.is_some() { !is_done } else { !has_tried };
+        let is_in_doubt = if needs_ledger { !is_done } else { !has_tried };
         (!(is_in_doubt && has_no_model)).then_some(Corrected { contents, unrecorded, recovery })
     }
 }
@@ -162,7 +154,11 @@ fn fetch(
         // All of a fleet's nodes reconnect at once.
         sleep(spread.mul_f64(rand::random_range(0.0..2.0)) * u32::from(is_running)).await;
         while !sender.is_closed() {
-            let read = Ledger::new(location, fleet, TIME_TO_READ).read(key, &contents).await;
+            let patience =
+                if sender.borrow().is_none() { FIRST_TIME_TO_READ } else { TIME_TO_READ };
+            let mut ledger = Ledger::new(location, fleet, &contents, patience);
+            let read = ledger.read(key, &contents).await;
+            let read = read.and_then(|it| ledger.check_not_replaced(&it, &contents).map(|()| it));
             let (is_first, is_read) = (sender.borrow().is_none(), read.is_ok());
             if is_first || is_read {
                 let read = read.inspect_err(|error| {
@@ -182,13 +178,14 @@ fn fetch(
 }
 
 /// Puts lost orders back in etcd, if this node may write there. The first frontend also tries to record
-/// what no command does: a detached rollout's steps, and the orders of earlier releases.
+/// what no command does, such as a detached rollout's steps. So does each server for the orders of
+/// earlier releases, since servers are upgraded first.
 ///
 /// A node that starts on a wiped etcd looks in the `bundle_store` that it was given.
 pub async fn reconcile(context: Arc<Context>, bundle_store: Option<String>) {
     let (Context { session, view, rank, .. }, mut backoff) = (&*context, Backoff::default());
     let (mut views, mut ranks, store) = (view.subscribe(), rank.subscribe(), &*session.store);
-    let mut retry_after = Duration::MAX;
+    let (mut retry_after, mut last_unrecorded) = (Duration::MAX, 0);
     loop {
         tokio::select! {
             Ok(()) = views.changed() => {}
@@ -196,8 +193,13 @@ pub async fn reconcile(context: Arc<Context>, bundle_store: Option<String>) {
             () = sleep(retry_after) => {}
         }
         let (is_first, layout) = (*ranks.borrow_and_update() == Some(0), session.layout());
-        if !is_first && views.borrow().recovery.is_some() {
+        let seen = std::mem::replace(&mut last_unrecorded, views.borrow().last_unrecorded);
+        let has_news = session.me.kind == Kind::Server && last_unrecorded > seen;
+        let has_loss = views.borrow().recovery.is_some();
+        if !is_first && has_loss {
             sleep(HEAD_START + (10 * layout.spread()).mul_f64(rand::random())).await;
+        } else if has_news {
+            sleep((HEAD_START + 10 * layout.spread()).mul_f64(rand::random())).await;
         }
         let recovery = views.borrow_and_update().recovery.clone();
         let Recovery { home, remembered } = recovery.clone().unwrap_or_default();
@@ -206,7 +208,7 @@ pub async fn reconcile(context: Arc<Context>, bundle_store: Option<String>) {
             None => bundle_store.is_some(),
         };
         retry_after = Duration::MAX;
-        if !if recovery.is_some() { may_recover } else { is_first } {
+        if !if recovery.is_some() { may_recover } else { is_first || has_news } {
             continue;
         }
         let location = home.as_ref().map(|it| &*it.1).or(bundle_store.as_deref());

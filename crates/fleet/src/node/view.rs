@@ -1,7 +1,7 @@
 //! A node's copy of the models and their settings.
 //!
 //! It follows the store wherever that goes, even back to a backup, with two exceptions. A record that has
-//! become unreadable, or has vanished without `undeploy`, stays in force. So does one for which a
+//! become unreadable, or has vanished without `undeploy` or `sync --restored`, stays in force. So does one for which a
 //! store with another identity, as after a wipe, has something else that no order has asked for.
 //! The orders that etcd has lost are [made up for](super::orders) before they get here.
 //!
@@ -48,6 +48,9 @@ pub struct View {
     /// The models of which we keep a later state than etcd or the bundle store has.
     pub unrecorded: BTreeSet<String>,
     pub recovery: Option<Recovery>,
+    /// These two are as in [`Contents`]. The second is the latest that we have seen.
+    pub last_unrecorded: u64,
+    restored_at: u64,
     /// The digests of those of our versions whose names now mean other bundles.
     refused: BTreeSet<String>,
     /// The model for requests that name none.
@@ -155,7 +158,12 @@ impl View {
         self.key = fresh.key.clone().or(self.key.take());
         self.number = fresh.epoch().number;
         self.may_lack_orders = fresh.election.is_some_and(|it| it.may_have_lost_writes());
+        self.last_unrecorded = fresh.last_unrecorded();
 
+        if fresh.restored_at() > self.restored_at {
+            self.restored_at = fresh.restored_at();
+            self.models.retain(|name, _| fresh.has_record(name));
+        }
         self.models.retain(|name, _| !fresh.was_undeployed(name));
         self.origins.retain(|name, _| self.models.contains_key(name));
         for (name, model) in &fresh.models {

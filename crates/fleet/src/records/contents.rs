@@ -8,22 +8,44 @@ use serde::{Deserialize, Serialize};
 use super::checksum::Checksum;
 use super::epoch::{Epoch, Number, Terms};
 use super::metadata::Metadata;
-use super::model::Model;
+use super::model::{Model, Version};
 use super::order::{Order, Serials};
 use super::settings::Settings;
-use super::store_key::{Signed, StoreKey};
+use super::store_key::{Signed, StoreId, StoreKey};
 use crate::store::{Election, Snapshot, Store};
 
 /// Where the [ledger](super::Ledger) is. It lies in the section `lasting`.
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct LedgerKey {
     pub location: String,
     /// etcd was wiped, and has not got all of the ledger's orders back yet.
     pub refills: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub claim: Option<Claim>,
+    /// The serial of the last `sync --restored`, which undid every earlier order that etcd lacked.
+    #[serde(default)]
+    pub restored_at: u64,
+    /// The bundle store that had the ledger before, until that sends its readers on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub left: Option<String>,
 }
 
 impl LedgerKey {
     pub const KEY: &str = "ledger";
+}
+
+/// Gives the ledger to a cluster of etcd, unless another has recorded an order since.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Claim {
+    pub cluster: u64,
+    /// A serial.
+    pub at: u64,
+}
+
+impl Claim {
+    pub fn of(now: &Contents, at: u64) -> Self {
+        Self { cluster: now.election.unwrap_or_default().cluster, at }
+    }
 }
 
 #[derive(Default)]
@@ -45,7 +67,7 @@ pub(crate) struct Contents {
     pub ledger: Option<LedgerKey>,
     /// By model, the [summary](Order::summary) of its latest order.
     pub summaries: BTreeMap<String, Signed>,
-    serials: BTreeMap<String, Serials>,
+    latest: BTreeMap<String, Order>,
     /// By model, what etcd has lost and the other fields have been [given](Self::make_up_for).
     pub lost: BTreeMap<String, Order>,
 }
@@ -79,19 +101,59 @@ impl Contents {
             Some((key.strip_prefix(Order::KEYS)?.into(), Checksum::FIELD.read(json)?))
         });
         all.summaries = summaries.collect();
-        let orders = Vec::from_iter(all.summaries.values().filter_map(Order::read));
-        let last = orders.iter().max_by_key(|it| it.serials.latest()).map(|it| it.election);
-        all.election = snapshot.election.map(|it| it.counted_from(last.unwrap_or_default()));
-        all.serials = orders.into_iter().map(|it| (it.name, it.serials)).collect();
+        let orders = all.summaries.values().filter_map(Order::read);
+        all.latest = orders.map(|it| (it.name.clone(), it)).collect();
+        all.election = snapshot.election;
         all
     }
 
     /// A store of release 0.5 or earlier names none, and keeps it with its oldest model.
     pub fn ledger_location(&self) -> Option<&str> {
-        let oldest = || {
-            self.models.values().min_by_key(|it| it.rank)?.default_version().stored_in.as_deref()
-        };
-        self.ledger.as_ref().map(|it| &*it.location).or_else(oldest)
+        self.ledger.as_ref().map(|it| &*it.location).or_else(|| self.oldest_models_location())
+    }
+
+    pub fn oldest_models_location(&self) -> Option<&str> {
+        self.models.values().min_by_key(|it| it.rank)?.default_version().stored_in.as_deref()
+    }
+
+    /// The versions whose bundles are in this bundle store.
+    pub fn versions_in(&self, location: &str) -> impl Iterator<Item = &Version> {
+        let all = self.models.values().flat_map(|it| it.versions.values());
+        all.filter(move |it| it.stored_in.as_deref() == Some(location))
+    }
+
+    /// Which store this is, and on which cluster of etcd.
+    pub fn identity(&self) -> Option<(StoreId, u64)> {
+        Some((self.key.as_ref()?.id(), self.election?.cluster))
+    }
+
+    /// What the summaries tell of the store's key, for when somebody has deleted that.
+    pub fn deleted_key(&self) -> Option<StoreKey> {
+        let last = self.last_order()?;
+        Some(StoreKey::of_store(last.store, None).after(last.serials.latest()))
+    }
+
+    fn last_order(&self) -> Option<&Order> {
+        self.latest.values().max_by_key(|it| it.serials.latest())
+    }
+
+    /// The serial of the last order that its own command may not have recorded in the ledger, or 0.
+    pub fn last_unrecorded(&self) -> u64 {
+        let unrecorded = self.latest.values().filter(|it| !it.keeps_ledger);
+        unrecorded.map(|it| it.serials.latest()).max().unwrap_or(0)
+    }
+
+    /// Whether etcd may lack confirmed orders: it has had another leader, or is another cluster.
+    pub fn may_lack_orders(&self) -> bool {
+        self.election.is_some_and(|now| {
+            now.may_have_lost_writes()
+                || self.last_order().is_some_and(|it| it.election.cluster != now.cluster)
+        })
+    }
+
+    /// As in [`LedgerKey::restored_at`].
+    pub fn restored_at(&self) -> u64 {
+        self.ledger.as_ref().map_or(0, |it| it.restored_at)
     }
 
     /// Whether it is an etcd that is new or was wiped, and has had no deploy since.
@@ -107,7 +169,7 @@ impl Contents {
     }
 
     pub fn serials_of(&self, model: &str) -> Serials {
-        self.serials.get(model).cloned().unwrap_or_default()
+        self.latest.get(model).map(|it| it.serials.clone()).unwrap_or_default()
     }
 
     /// The model's state. `None` if that is damaged, or this is no etcd that a command has written to.
@@ -121,30 +183,61 @@ impl Contents {
             model: self.models.get(name).cloned(),
             settings: self.settings.get(name).cloned().unwrap_or_default(),
             metadata: Some(self.metadata.of(name)),
+            keeps_ledger: false,
             is_merged: self.lost.get(name).is_some_and(|it| it.is_merged),
         };
         (!self.damage.contains_key(name)).then_some(order)
     }
 
     pub fn orders(&self) -> impl Iterator<Item = Order> {
-        let names = self.models.keys().chain(self.settings.keys()).chain(self.serials.keys());
+        let names = self.models.keys().chain(self.settings.keys()).chain(self.latest.keys());
         BTreeSet::from_iter(names).into_iter().filter_map(|name| self.order_of(name))
     }
 
-    /// Whether the order was given to this store, whose state is not built on it.
-    pub fn lacks(&self, order: &Order) -> bool {
-        self.order_of(&order.name).is_some_and(|it| it.store == order.store && !it.follows(order))
+    /// Whether the order was given to this store, whose state is damaged or is not built on it, and no
+    /// restore has undone it.
+    pub fn has_lost(&self, order: &Order) -> bool {
+        self.identity().is_some_and(|(store, _)| store == order.store)
+            && order.serials.latest() >= self.restored_at()
+            && self.order_of(&order.name).map_or(order.is_whole(), |it| !it.follows(order))
     }
 
-    /// Whether it lacks the order, and no restore is the cause.
-    pub fn has_lost(&self, order: &Order) -> bool {
-        // A restore takes an order's summary too, so here somebody has deleted the record alone.
-        let is_deleted = !self.has_record(&order.name)
-            && self.serials_of(&order.name).latest() == order.serials.latest();
-        self.lacks(order)
-            && (self.is_being_refilled()
-                || is_deleted && order.serials.latest() > 0
-                || self.election.is_some_and(|now| order.should_be_in(now)))
+    /// A model's state, with what is damaged taken from a `sound` order and from its summary.
+    fn salvage(&self, sound: &Order) -> Order {
+        let name = &sound.name;
+        let is_signed = |_: &&Order| {
+            self.summaries.get(name).zip(self.key.as_ref()).is_some_and(|(it, key)| it.is_by(key))
+        };
+        let summary = self.latest.get(name).filter(is_signed);
+        let mut order = match summary.filter(|it| it.serials.latest() > sound.serials.latest()) {
+            Some(later) => sound.clone().merge(later.clone()),
+            None => sound.clone(),
+        };
+        if summary.is_some_and(|it| it.serials.latest() >= sound.serials.latest()) {
+            order.model = self.models.get(name).cloned().or(order.model);
+            order.settings = self.settings.get(name).cloned().unwrap_or(order.settings);
+        }
+        order
+    }
+
+    /// After a restore, the state of the next model that has yet to become a new order. That is built
+    /// on the ones that were `undone`, so that the ledger and every node take it for the later.
+    pub fn next_restored<'a>(&mut self, undone: impl Iterator<Item = &'a Order>) -> Option<Order> {
+        let undone = Vec::from_iter(undone.filter(|it| it.serials.latest() < self.restored_at()));
+        let mut all = self.orders().chain(undone.iter().filter_map(|it| self.order_of(&it.name)));
+        let mut order = all.find(|it| it.serials.latest() < self.restored_at())?;
+        drop(all);
+        for old in undone.iter().filter(|it| it.name == order.name) {
+            order.serials = order.serials.union(&old.serials);
+            order.settings.undeployed |= order.model.is_none() && old.model.is_some();
+        }
+        // Nodes may have the model from the store that this one is a copy of.
+        if order.model.is_some()
+            && self.latest.get(&order.name).is_none_or(|it| it.store != order.store)
+        {
+            self.metadata.impose(&order.name);
+        }
+        Some(Order { is_merged: true, ..order })
     }
 
     /// Takes in those of the `orders` that etcd has lost. Their signatures must have been checked.
@@ -152,9 +245,11 @@ impl Contents {
         let mut orders = Vec::from_iter(orders);
         orders.sort_by_key(|it| it.position());
         for lost in orders {
-            let Some(ours) = self.order_of(&lost.name).filter(|_| self.has_lost(lost)) else {
+            if !self.has_lost(lost) {
                 continue;
-            };
+            }
+            let ours = self.order_of(&lost.name).unwrap_or_else(|| self.salvage(lost));
+            self.damage.remove(&lost.name);
             let (name, mut order) = (&lost.name, ours.merge(lost.clone()));
             self.metadata.set(name, order.metadata.clone().unwrap_or_default());
             self.models.remove(name);
@@ -163,7 +258,7 @@ impl Contents {
                 self.models.insert(name.clone(), model.clone());
             }
             self.settings.insert(name.clone(), order.settings.clone());
-            self.serials.insert(name.clone(), order.serials.clone());
+            self.latest.insert(name.clone(), Order { keeps_ledger: true, ..order.clone() });
             self.key.iter_mut().for_each(|key| key.order = key.order.max(order.serials.latest()));
             self.lost.insert(name.clone(), order);
         }
@@ -218,8 +313,8 @@ pub(crate) fn settings_of(
         Some(json) => Settings::parse(name, json),
         None if model.is_some_and(had_key) => bail!(
             "the store has lost the settings of `{name}`\n\
-             hint: restore the store, or give them again with `tailcut configure {name}` and their \
-             flags, or with `--default-deadline-ms 0` if it is to have none"
+             hint: run `tailcut sync`, which mends etcd from the bundle store; failing that, restore the \
+             store, or give them again with `tailcut configure {name}` and their flags, or with `--default-deadline-ms 0` if it is to have none"
         ),
         None => Ok(Settings::default()),
     }

@@ -2,6 +2,9 @@
 //!
 //! It is one file for each store, replaced by compare-and-swap. So it does not grow with the orders, a
 //! node reads it with one request, and nobody needs the right to list or to delete.
+//!
+//! It belongs to the cluster of etcd that gave its latest order. A backup of that etcd names it too,
+//! so any other cluster writes to it only once an operator has [claimed](super::home) it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -11,11 +14,11 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
 use super::checksum::Checksum;
-use super::contents::Contents;
+use super::contents::{Claim, Contents};
 use super::order::{Clusters, Order};
 use super::store_key::{Signed, Signer, StoreId, StoreKey};
 use crate::backoff::jittered;
-use crate::bundles::{self, BundleStore};
+use crate::bundles::{self, SmallFiles};
 use crate::store::Election;
 
 const MOST_SWAPS: u32 = 20;
@@ -26,14 +29,21 @@ const SWAP_AGAIN_AFTER: Duration = Duration::from_millis(30);
 pub enum LedgerError {
     #[error("{0}")]
     Outage(String),
-    /// It is damaged, or holds orders that we cannot verify.
+    /// etcd says that there is a ledger, so this is an outage too.
+    #[error("cannot read the orders in `{0}`: the file is missing, or we may not read it")]
+    Missing(String),
+    /// It is damaged, is another etcd's, or holds orders that we cannot verify.
     #[error("{0}")]
     Untrusted(String),
 }
 
 impl LedgerError {
-    pub fn is_outage(&self) -> bool {
-        matches!(self, Self::Outage(_))
+    pub fn is_outage(error: &anyhow::Error) -> bool {
+        matches!(error.downcast_ref(), Some(Self::Outage(_) | Self::Missing(_)))
+    }
+
+    pub fn is_missing(error: &anyhow::Error) -> bool {
+        matches!(error.downcast_ref(), Some(Self::Missing(_)))
     }
 }
 
@@ -58,20 +68,28 @@ pub enum Alias {
 
 /// What the file of an [`Alias`] holds, signed.
 #[derive(Serialize, Deserialize)]
-struct Sighting {
-    store: StoreId,
+pub struct Sighting {
+    pub store: StoreId,
     election: Election,
     /// The serial that an order would have had then.
     at: u64,
+    /// As in [`Store::addresses`](crate::store::Store::addresses).
+    #[serde(default)]
+    pub addresses: BTreeSet<String>,
 }
 
+/// The ledger, as one reading of etcd may use it.
 #[derive(Clone)]
 pub struct Ledger {
     pub location: String,
     /// As in [`Store::fleet_name`](crate::store::Store::fleet_name).
     fleet: String,
     /// For each call to the bundle store.
-    patience: Duration,
+    pub patience: Duration,
+    etcd: Election,
+    claim: Option<Claim>,
+    /// Whether the file is known to have been written.
+    is_begun: bool,
 }
 
 /// What a ledger holds. No signature has been checked yet.
@@ -87,9 +105,13 @@ impl Recorded {
         Self { orders: all.filter(|(order, _)| order.store == store).collect(), as_of: file.as_of }
     }
 
+    pub fn orders(&self) -> impl Iterator<Item = &Order> {
+        self.orders.iter().map(|it| &it.0)
+    }
+
     /// The orders that `contents` is not built on: first the ones that one of the `keys` has signed, and then the rest.
     pub fn beyond(&self, contents: &Contents, keys: &[StoreKey]) -> [Vec<Order>; 2] {
-        let lacking = self.orders.iter().filter(|(order, _)| contents.lacks(order));
+        let lacking = self.orders.iter().filter(|(order, _)| contents.has_lost(order));
         let (signed, rest): (Vec<_>, Vec<_>) =
             lacking.partition(|(_, signed)| keys.iter().any(|key| signed.is_by(key)));
         [signed, rest].map(|all| all.into_iter().map(|it| it.0.clone()).collect())
@@ -97,7 +119,7 @@ impl Recorded {
 
     /// Whether it has this order whole, or a later one. A rollout's steps since do not count.
     pub fn has(&self, order: &Order) -> bool {
-        let mut ours = self.orders.iter().map(|it| &it.0).filter(|it| it.name == order.name);
+        let mut ours = self.orders().filter(|it| it.name == order.name);
         ours.any(|it| it.is_whole() && it.serials.latest() >= order.serials.latest())
     }
 
@@ -110,30 +132,33 @@ impl Recorded {
         self.as_of > key.order && self.orders.iter().any(|(_, signed)| !signed.is_by(key))
     }
 
-    /// The clusters of etcd that the store has been on until `now`, by the orders that the `keys` have signed.
-    pub fn clusters(&self, keys: &[StoreKey], now: Election) -> Clusters {
-        let mut all = Clusters::default();
-        all.add(now.cluster, now.restores);
-        for (order, _) in self.orders.iter().filter(|it| keys.iter().any(|key| it.1.is_by(key))) {
-            all.add_all(&order.clusters);
-        }
-        all
-    }
-
-    pub fn knows(&self, cluster: u64) -> bool {
-        self.orders.iter().any(|(order, _)| order.clusters.contains(cluster))
-    }
-
     pub fn has_any_by(&self, key: &StoreKey) -> bool {
         self.orders.iter().any(|(_, signed)| signed.is_by(key))
+    }
+
+    pub fn latest_serial(&self) -> u64 {
+        self.orders().map(|it| it.serials.latest()).max().unwrap_or(0)
+    }
+
+    /// The cluster of etcd that it belongs to, if it has any orders.
+    pub fn owner(&self) -> Option<u64> {
+        let whole = self.orders().filter(|it| it.is_whole());
+        whole.max_by_key(|it| it.serials.latest()).map(|it| it.election.cluster)
     }
 }
 
 impl Ledger {
     pub const PATIENCE: Duration = Duration::from_secs(30);
 
-    pub fn new(location: &str, fleet: &str, patience: Duration) -> Self {
-        Self { location: location.into(), fleet: fleet.replace('/', "-"), patience }
+    pub fn new(location: &str, fleet: &str, now: &Contents, patience: Duration) -> Self {
+        Self {
+            location: location.into(),
+            fleet: fleet.replace('/', "-"),
+            patience,
+            etcd: now.election.unwrap_or_default(),
+            claim: now.ledger.as_ref().and_then(|it| it.claim),
+            is_begun: now.ledger.is_some(),
+        }
     }
 
     fn file_name(&self, store: StoreId) -> String {
@@ -151,9 +176,18 @@ impl Ledger {
         }
     }
 
-    async fn call<T>(&self, verb: &str, call: impl Future<Output = Result<T>>) -> Result<T> {
-        let ended = timeout(self.patience, call).await;
-        ended.unwrap_or_else(|_| Err(anyhow!("it does not answer"))).map_err(|error| {
+    async fn call<T>(
+        &self,
+        verb: &str,
+        call: impl AsyncFnOnce(SmallFiles) -> Result<T>,
+    ) -> Result<T> {
+        let ended =
+            timeout(self.patience, call(self.outage(verb, SmallFiles::open(&self.location))?));
+        self.outage(verb, ended.await.unwrap_or_else(|_| Err(anyhow!("it does not answer"))))
+    }
+
+    fn outage<T>(&self, verb: &str, result: Result<T>) -> Result<T> {
+        result.map_err(|error| {
             if error.is::<LedgerError>() {
                 return error;
             }
@@ -168,104 +202,176 @@ impl Ledger {
     pub async fn read(&mut self, key: &StoreKey, contents: &Contents) -> Result<Recorded> {
         let (mut all, mut visited) = (Recorded::default(), BTreeSet::new());
         while visited.insert(self.location.clone()) {
-            let file = self.call("read", self.read_file(key.id(), contents)).await?;
+            let Some(file) = self.get(&self.file_name(key.id()), parse_file).await? else {
+                ensure!(!self.is_begun, LedgerError::Missing(self.path(key.id())));
+                self.check_place(contents).await?;
+                break;
+            };
             all.orders.extend(Recorded::of(&file, key.id()).orders);
-            all.as_of = all.as_of.max(file.as_of);
+            (all.as_of, self.is_begun) = (all.as_of.max(file.as_of), true);
             let moved_to = file.moved_to.filter(|it| it.is_by(key)).and_then(|it| it.read());
             self.location = moved_to.unwrap_or(self.location.clone());
-        }
-        // A backup's file may have been copied over one that knew this cluster, whose alias is left.
-        if let Some(now) = contents.election
-            && all.orders.iter().any(|(it, _)| contents.lacks(it) && !contents.has_lost(it))
-            && let Some((seen, signed)) = self.sighting(Alias::OnEtcd(now.cluster)).await?
-            && seen.store == key.id()
-            && signed.is_by(key)
-        {
-            for (order, _) in all.orders.iter_mut().filter(|it| it.0.serials.latest() > seen.at) {
-                order.clusters.add(seen.election.cluster, seen.election.restores);
-            }
         }
         Ok(all)
     }
 
-    async fn read_file(&self, store: StoreId, contents: &Contents) -> Result<File> {
-        if let Some(file) =
-            BundleStore::open(&self.location)?.get_small(&self.file_name(store)).await?
-        {
-            return self.parse(store, &file.content);
-        }
-        // An empty mount point lacks the file too, and so does a bucket that refuses our keys.
-        let versions = contents.models.values().flat_map(|it| it.versions.values());
-        let here =
-            Vec::from_iter(versions.filter(|it| it.stored_in.as_ref() == Some(&self.location)));
-        let is_new = here.is_empty();
-        for version in here {
-            if bundles::is_stored(&self.location, &version.digest).await? {
-                return Ok(File::default());
+    /// Before a ledger is begun. An empty mount point has none either, nor has a bucket that refuses our keys.
+    pub async fn check_place(&self, contents: &Contents) -> Result<()> {
+        let digests = Vec::from_iter(contents.versions_in(&self.location).map(|it| &it.digest));
+        let look = async |_| {
+            for digest in &digests {
+                if bundles::is_stored(&self.location, digest).await? {
+                    return Ok(());
+                }
             }
+            ensure!(digests.is_empty(), "it shows none of the bundles that were deployed to it");
+            Ok(())
+        };
+        self.call("read", look).await
+    }
+
+    async fn get<T>(&self, name: &str, parse: fn(&str) -> Option<T>) -> Result<Option<T>> {
+        let file = self.call("read", async |files| files.get(name).await).await?;
+        file.map(|it| self.parse(name, &it.content, parse)).transpose()
+    }
+
+    fn parse<T>(&self, name: &str, content: &[u8], parse: fn(&str) -> Option<T>) -> Result<T> {
+        str::from_utf8(content).ok().and_then(parse).ok_or_else(|| {
+            anyhow!(LedgerError::Untrusted(format!(
+                "`{}/{name}` is damaged, so nothing shows whether etcd has lost orders\n\
+                 hint: put it back from a backup, or delete it if `tailcut status` shows what you \
+                 ordered; then run `tailcut sync`",
+                self.location
+            )))
+        })
+    }
+
+    /// Fails unless these orders belong to our cluster of etcd.
+    pub fn check_owner(&self, recorded: &Recorded, store: StoreId) -> Result<()> {
+        let ours = self.etcd.cluster;
+        let is_claimed =
+            self.claim.is_some_and(|it| it.cluster == ours && it.at > recorded.latest_serial());
+        ensure!(
+            is_claimed || recorded.owner().is_none_or(|it| it == ours),
+            LedgerError::Untrusted(format!(
+                "the orders in `{}` belong to another cluster of etcd, so this one is a restored \
+                 backup, a copy, or one that was replaced\n\
+                 hint: to go on from what this etcd has, run `tailcut sync --restored`; to give it \
+                 those orders instead, run `tailcut sync --from {}`",
+                self.location,
+                hex::encode(store)
+            ))
+        );
+        Ok(())
+    }
+
+    /// Fails if another cluster has taken these orders over from ours, and has gone another way. Either
+    /// may be the one that the fleet needs, so nodes take neither's word.
+    pub fn check_not_replaced(&self, recorded: &Recorded, now: &Contents) -> Result<()> {
+        let was_ours = recorded.orders().any(|it| it.clusters.contains(self.etcd.cluster));
+        match recorded.orders().find(|it| was_ours && now.has_lost(it)) {
+            Some(order) => self.check_owner(recorded, order.store),
+            None => Ok(()),
         }
-        ensure!(is_new, "it shows none of the bundles that were deployed to it");
-        Ok(File::default())
     }
 
-    fn parse(&self, store: StoreId, content: &[u8]) -> Result<File> {
-        let file = str::from_utf8(content).ok().and_then(|it| Checksum::FIELD.read(it));
-        file.ok_or_else(|| self.damaged(&self.file_name(store)))
+    /// Adds each of these, unless a later order on its model is there. Says whether that changed it.
+    pub async fn record(&self, key: &StoreKey, signer: &Signer, orders: &[Order]) -> Result<bool> {
+        self.add(key, |clusters| {
+            let with_clusters = |it: &Order| Order { clusters: clusters.clone(), ..it.clone() };
+            orders.iter().map(|it| Signed::new(&with_clusters(it), signer)).collect()
+        })
+        .await
     }
 
-    fn damaged(&self, name: &str) -> anyhow::Error {
-        anyhow!(LedgerError::Untrusted(format!(
-            "`{}/{name}` is damaged, so nothing shows whether etcd has lost orders\n\
-             hint: put it back from a backup, or delete it if `tailcut status` shows what you ordered; \
-             then run `tailcut sync`",
-            self.location
-        )))
+    /// Does the same for [summaries](Order::summary), which are signed already.
+    pub async fn record_summaries(&self, key: &StoreKey, summaries: &[Signed]) -> Result<bool> {
+        self.add(key, |_| Ok(summaries.to_vec())).await
     }
 
-    /// Adds each of these, unless a later order on its model is there.
-    pub async fn record(&self, key: &StoreKey, orders: &[Signed]) -> Result<()> {
-        self.update(key.id(), |file| {
+    async fn add(
+        &self,
+        key: &StoreKey,
+        sign: impl Fn(&Clusters) -> Result<Vec<Signed>>,
+    ) -> Result<bool> {
+        self.update(key.id(), self.is_begun, |file| {
+            let recorded = Recorded::of(file, key.id());
+            let clusters = Clusters::of(recorded.orders(), self.etcd.cluster);
             let slot = |order: &Order| (order.name.clone(), order.is_whole());
-            let rank = |order: &Order| (order.position(), order.clusters.extent());
+            let rank = |order: &Order| {
+                (
+                    order.position(),
+                    order.election.cluster == self.etcd.cluster,
+                    order.clusters == clusters,
+                )
+            };
             let mut slots = BTreeMap::new();
-            for (order, signed) in Recorded::of(file, key.id()).orders {
+            for (order, signed) in recorded.orders {
                 // One that this key did not sign may be from after the admin token was replaced.
                 if signed.is_by(key) || file.as_of > key.order {
                     slots.insert(slot(&order), (rank(&order), signed));
                 }
             }
-            for (order, signed) in orders.iter().filter_map(|it| Some((Order::read(it)?, it))) {
-                if slots.get(&slot(&order)).is_none_or(|(old, _)| *old < rank(&order)) {
-                    slots.insert(slot(&order), (rank(&order), signed.clone()));
+            for signed in sign(&clusters)? {
+                if let Some(order) = Order::read(&signed)
+                    && slots.get(&slot(&order)).is_none_or(|(old, _)| *old < rank(&order))
+                {
+                    slots.insert(slot(&order), (rank(&order), signed));
                 }
             }
-            let is_needed = |((name, is_whole), (position, _)): &(&(String, bool), &(_, _))| {
-                *is_whole || slots.get(&(name.clone(), true)).is_none_or(|it| it.0 < *position)
+            let is_needed = |((name, is_whole), (rank, _)): &(&(String, bool), &(_, _))| {
+                *is_whole || slots.get(&(name.clone(), true)).is_none_or(|it| it.0 < *rank)
             };
-            let orders = slots.iter().filter(is_needed).map(|(_, it)| it.1.clone()).collect();
-            *file = File { orders, as_of: file.as_of.max(key.order), moved_to: None };
+            file.orders = slots.iter().filter(is_needed).map(|(_, it)| it.1.clone()).collect();
+            file.as_of = file.as_of.max(key.order);
+            Ok(())
         })
         .await
     }
 
-    /// Sends readers on, since an old disk of etcd would still send them here.
-    pub async fn forward(&self, store: StoreId, location: Signed) -> Result<()> {
-        self.update(store, |file| file.moved_to = Some(location.clone())).await
+    /// Makes the file if it is missing, or takes it back into use.
+    pub async fn begin(&self, store: StoreId) -> Result<()> {
+        let reopen = |file: &mut File| {
+            file.moved_to = None;
+            Ok(())
+        };
+        self.update(store, false, reopen).await.map(drop)
     }
 
-    async fn update(&self, store: StoreId, change: impl Fn(&mut File)) -> Result<()> {
-        self.call("write", async {
-            let (files, name) = (BundleStore::open(&self.location)?, self.file_name(store));
+    /// Sends readers on, since an old disk of etcd would still send them here.
+    pub async fn forward(&self, store: StoreId, location: Signed) -> Result<()> {
+        let point = |file: &mut File| {
+            file.moved_to = Some(location.clone());
+            Ok(())
+        };
+        self.update(store, true, point).await.map(drop)
+    }
+
+    /// Says whether the file has changed.
+    async fn update(
+        &self,
+        store: StoreId,
+        must_exist: bool,
+        change: impl Fn(&mut File) -> Result<()>,
+    ) -> Result<bool> {
+        let name = self.file_name(store);
+        self.call("write", async |files| {
             for tries in 0..MOST_SWAPS {
-                let old = files.get_small(&name).await?;
-                let file = old.as_ref().map(|it| self.parse(store, &it.content));
+                let old = files.get(&name).await?;
+                ensure!(old.is_some() || !must_exist, LedgerError::Missing(self.path(store)));
+                let file = old.as_ref().map(|it| self.parse(&name, &it.content, parse_file));
                 let mut file = file.transpose()?.unwrap_or_default();
-                change(&mut file);
+                // One that was left says nothing of who has the orders now.
+                if file.moved_to.is_none() || must_exist {
+                    self.check_owner(&Recorded::of(&file, store), store)?;
+                }
+                change(&mut file)?;
                 let new = Checksum::FIELD.write(&file)?.into_bytes();
-                if old.as_ref().is_some_and(|it| it.content == new)
-                    || files.swap_small(&name, old, new).await?
-                {
-                    return Ok(());
+                if old.as_ref().is_some_and(|it| it.content == new) {
+                    return Ok(false);
+                }
+                if files.swap(&name, old, new).await? {
+                    return Ok(true);
                 }
                 sleep(jittered(tries * SWAP_AGAIN_AFTER)).await;
             }
@@ -274,36 +380,30 @@ impl Ledger {
         .await
     }
 
-    pub async fn find(&self, alias: Alias) -> Result<Option<StoreId>> {
-        Ok(self.sighting(alias).await?.map(|it| it.0.store))
-    }
-
-    async fn sighting(&self, alias: Alias) -> Result<Option<(Sighting, Signed)>> {
-        if !self.location.contains("://") && !std::fs::exists(&self.location).unwrap_or(true) {
-            return Ok(None);
-        }
-        let read =
-            async { BundleStore::open(&self.location)?.get_small(&self.alias_name(alias)).await };
-        let file = self.call("read", read).await?;
-        let parse = |content: &[u8]| {
-            let signed: Signed = Checksum::FIELD.read(str::from_utf8(content).ok()?)?;
-            Some((signed.read()?, signed))
-        };
-        file.map(|it| parse(&it.content).ok_or_else(|| self.damaged(&self.alias_name(alias))))
-            .transpose()
+    pub async fn find(&self, alias: Alias) -> Result<Option<Sighting>> {
+        self.get(&self.alias_name(alias), |it| Checksum::FIELD.read::<Signed>(it)?.read()).await
     }
 
     /// Lets the store be [found](Self::find) after a wipe. That also shows that we may write here.
-    pub async fn name(&self, key: &StoreKey, signer: &Signer, election: Election) -> Result<()> {
-        let sighting = Sighting { store: key.id(), election, at: key.clone().after(0).order - 1 };
+    pub async fn name(
+        &self,
+        key: &StoreKey,
+        signer: &Signer,
+        addresses: BTreeSet<String>,
+    ) -> Result<()> {
+        let (election, at) = (self.etcd, key.clone().after(0).order - 1);
+        let sighting = Sighting { store: key.id(), election, at, addresses };
         let json = Checksum::FIELD.write(&Signed::new(&sighting, signer)?)?;
-        self.call("write", async {
-            let files = BundleStore::open(&self.location)?;
+        self.call("write", async |files| {
             for alias in [Alias::OnEtcd(election.cluster), Alias::Latest] {
-                files.put_small(&self.alias_name(alias), json.clone().into()).await?;
+                files.put(&self.alias_name(alias), json.clone().into()).await?;
             }
             Ok(())
         })
         .await
     }
+}
+
+fn parse_file(json: &str) -> Option<File> {
+    Checksum::FIELD.read(json)
 }

@@ -2,11 +2,13 @@
 
 pub mod cells;
 pub(crate) mod checksum;
+mod command_memory;
 mod contents;
 mod counts;
 mod epoch;
 mod fences;
 mod heard;
+mod home;
 pub mod layout;
 mod lease;
 mod ledger;
@@ -23,6 +25,7 @@ pub mod shared;
 mod store_key;
 mod transaction;
 
+pub(crate) use command_memory::{CommandMemory, OrdersLost};
 pub(crate) use contents::Contents;
 pub use counts::{Counts, Period, Tally};
 pub use epoch::{Announcement, Bundles, GRACE, LeaseState};
@@ -36,11 +39,11 @@ pub(crate) use ledger::{Ledger, LedgerError, Recorded};
 pub use member::{Kind, Member};
 pub(crate) use missing_checksums::add_missing_checksums;
 pub use model::{Model, Outcome, Phase, Plan, Rollout, Version};
-pub(crate) use order::{Clusters, Order};
+pub(crate) use order::Order;
 pub use pauses::{Pauses, Stage, Suspicion};
 pub(crate) use reconcile::{Reconciled, Reconciler};
 pub use report::{Findings, ModelSummary, Problem, Report, Withdrawn};
 pub use settings::{Defaults, Placement, Settings};
 pub(crate) use shared::{Part, Parts};
 pub use store_key::{StoreId, StoreKey};
-pub(crate) use transaction::{Transaction, without_ledger};
+pub(crate) use transaction::Transaction;

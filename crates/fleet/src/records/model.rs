@@ -83,6 +83,9 @@ pub struct Rollout {
     pub servers: usize,
     /// This undoes the rollout before it.
     pub reverts: bool,
+    /// It has taken the place of a rollback to this version, which goes on if this one fails.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub instead_of: Option<String>,
     /// The version that it leaves is being undeployed.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub vacates: bool,
@@ -277,8 +280,8 @@ impl Model {
         let mut model = Checksum::FIELD.read(json).filter(whole).with_context(|| {
             format!(
                 "the store's record of model `{key}` is damaged, or is not one that this tailcut can read\n\
-                 hint: use the same release as the rest of the fleet, or restore the store, or run \
-                 `tailcut undeploy {key} --force` and deploy it again; if it is a stray copy, remove it"
+                 hint: use the same release as the rest of the fleet, and run `tailcut sync`, which mends \
+                 etcd from the bundle store; failing that, restore the store, or run `tailcut undeploy {key} --force` and deploy it again; if it is a stray copy, remove it"
             )
         })?;
         if let Some(Rollout { plan, .. }) = &mut model.rollout {

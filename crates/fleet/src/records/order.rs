@@ -14,26 +14,22 @@ use crate::store::Election;
 
 const MOST_SERIALS: usize = 32;
 
-/// By the id of a cluster of etcd, the most [`Election::restores`] that it has been seen with.
-#[derive(Clone, Default, Serialize, Deserialize)]
+/// The ids of the clusters of etcd that a ledger has belonged to.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Clusters(BTreeMap<u64, u64>);
 
 impl Clusters {
-    pub fn add(&mut self, cluster: u64, restores: u64) {
-        self.0.entry(cluster).and_modify(|it| *it = restores.max(*it)).or_insert(restores);
-    }
+    /// Each id's value. Release 0.6 lets the ledger win unless it counts more restores than this.
+    const RESTORES: u64 = u32::MAX as u64;
 
-    pub fn add_all(&mut self, other: &Self) {
-        other.0.iter().for_each(|(&cluster, &restores)| self.add(cluster, restores));
+    /// Those of the `orders`, and the one that it belongs to `now`.
+    pub fn of<'a>(orders: impl Iterator<Item = &'a Order>, now: u64) -> Self {
+        let ids = orders.flat_map(|it| it.clusters.0.keys()).chain([&now]);
+        Self(ids.map(|id| (*id, Self::RESTORES)).collect())
     }
 
     pub fn contains(&self, cluster: u64) -> bool {
         self.0.contains_key(&cluster)
-    }
-
-    /// Grows with whatever is added.
-    pub fn extent(&self) -> u64 {
-        self.0.values().map(|it| it.saturating_add(1)).fold(0, u64::saturating_add)
     }
 
     fn is_empty(&self) -> bool {
@@ -80,7 +76,7 @@ pub struct Order {
     pub store: StoreId,
     /// Of the etcd in which this was the model's state.
     pub election: Election,
-    /// The clusters of etcd that the store has been on. A summary has none.
+    /// Only the ledger has these.
     #[serde(default, skip_serializing_if = "Clusters::is_empty")]
     pub clusters: Clusters,
     pub name: String,
@@ -92,7 +88,10 @@ pub struct Order {
     /// `None` in a [summary](Self::summary).
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub metadata: Option<ModelMetadata>,
-    /// It was put together from two, and no command has stored it yet.
+    /// Its writer records orders in the ledger, as release 0.5 does not. Only a summary says so.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub keeps_ledger: bool,
+    /// It is a new state, such as one that was put together from two, and has no serial of its own yet.
     #[serde(skip)]
     pub is_merged: bool,
 }
@@ -112,26 +111,10 @@ impl Order {
             Model { versions: live.collect(), earlier: Vec::new(), ..it.clone() }
         });
         let settings = Settings { retired: [].into(), ..self.settings.clone() };
+        let (metadata, clusters) = Default::default();
         let summary =
-            Self { model, settings, metadata: None, clusters: Default::default(), ..self.clone() };
+            Self { model, settings, metadata, clusters, keeps_ledger: true, ..self.clone() };
         Checksum::FIELD.write(&Signed::new(&summary, signer)?)
-    }
-
-    /// Whether an etcd that lacks this has lost it. Otherwise it was restored since: a restore makes a
-    /// cluster that the store has never been on, or else shows in its count.
-    pub fn should_be_in(&self, now: Election) -> bool {
-        let others = self.clusters.0.iter().map(|(&cluster, &restores)| Election {
-            cluster,
-            restores,
-            ..now
-        });
-        others.chain([self.election]).any(|then| now.follows(then))
-    }
-
-    /// As the ledger holds it, once the store has been on these `clusters`.
-    pub fn signed(mut self, clusters: &Clusters, signer: &Signer) -> Result<Signed> {
-        self.clusters.clone_from(clusters);
-        Signed::new(&self, signer)
     }
 
     pub fn is_whole(&self) -> bool {

@@ -1,7 +1,7 @@
 //! Gives etcd the orders that only the [ledger](Ledger) has, and the ledger those that only etcd has.
 //!
-//! An order that etcd lacks was either lost, and is put back, or undone by a restore. The restored state
-//! then becomes a new order, so that the question never comes up again.
+//! An order that etcd lacks was lost, and is put back, unless an operator has said that a
+//! [restore](super::home) undid it.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -10,18 +10,15 @@ use anyhow::{Result, bail, ensure};
 
 use super::checksum::Checksum;
 use super::contents::{Contents, LedgerKey};
-use super::ledger::{Alias, Ledger, LedgerError, Recorded};
+use super::ledger::{Ledger, LedgerError, Recorded};
 use super::metadata::Metadata;
-use super::order::{Clusters, Order};
-use super::store_key::{Signed, StoreId, StoreKey};
+use super::order::Order;
+use super::store_key::{StoreId, StoreKey};
 use crate::files::create_dir_durably;
 use crate::store::{Entry, Section, Snapshot, Store};
 
-/// The bundle store that is being left may be gone.
-const TIME_TO_FORWARD: Duration = Duration::from_secs(5);
-
 pub struct Reconciler<'a> {
-    store: &'a dyn Store,
+    pub(super) store: &'a dyn Store,
     /// For each call to the bundle store.
     pub patience: Duration,
     /// Where the ledger is, and whose, if etcd is too empty to say.
@@ -42,13 +39,12 @@ pub struct Reconciled {
     pub recovered: BTreeSet<String>,
     /// `None` for a folder, and until the store has a bundle store.
     pub ledger: Option<Ledger>,
-    pub clusters: Clusters,
 }
 
 /// One reading of etcd, on which a write may depend.
-struct Reading {
+pub(super) struct Reading {
     snapshot: Snapshot,
-    contents: Contents,
+    pub contents: Contents,
 }
 
 impl<'a> Reconciler<'a> {
@@ -71,94 +67,83 @@ impl<'a> Reconciler<'a> {
     }
 
     pub async fn run(&self) -> Result<Reconciled> {
-        let mut done = Reconciled::default();
-        let Some(fleet) = self.store.fleet_name() else { return Ok(done) };
-        let (ledger, recorded, key) = loop {
+        let mut recovered = BTreeSet::new();
+        loop {
+            let Some((first, mut ledger)) = self.find_ledger().await? else {
+                return Ok(Reconciled { recovered, ledger: None });
+            };
+            let key = first.key.clone().unwrap_or_default();
+            let recorded = match ledger.read(&key, &first).await {
+                // What we remember is better than an empty etcd. The ledger's absence is reported later.
+                Err(error) if LedgerError::is_missing(&error) && self.can_refill(&first) => {
+                    Recorded::default()
+                }
+                read => read?,
+            };
+            ledger.check_owner(&recorded, key.id())?;
+            // The ledger was read first, so an order that it has and etcd lacks is not merely new.
+            let now = loop {
+                let mut now = self.read().await?;
+                ensure!(
+                    now.contents.identity() == first.identity(),
+                    "etcd has lost its data just now\nhint: run this again"
+                );
+                let Some(order) = self.next_repair(&mut now.contents, &ledger, &recorded, &key)?
+                else {
+                    break now;
+                };
+                let (name, is_lost) = (order.name.clone(), !now.contents.lost.is_empty());
+                if self.write_order(&now, order, is_lost).await? && is_lost {
+                    recovered.insert(name);
+                }
+            };
+            if !self.records || self.record(&now, &ledger, &recorded).await? {
+                return Ok(Reconciled { recovered, ledger: Some(ledger) });
+            }
+        }
+    }
+
+    fn can_refill(&self, now: &Contents) -> bool {
+        now.is_being_refilled() && !self.remembered.is_empty()
+    }
+
+    /// A reading of etcd that has a key, and that store's ledger. An etcd that was wiped gets its key back.
+    async fn find_ledger(&self) -> Result<Option<(Contents, Ledger)>> {
+        if self.store.fleet_name().is_none() {
+            return Ok(None);
+        }
+        loop {
             let now = self.read().await?;
             let Some(location) = now.contents.ledger_location().or(self.location) else {
-                return Ok(done);
+                return Ok(None);
             };
-            let mut ledger = Ledger::new(location, fleet, self.patience);
-            if now.contents.is_blank()
-                && let Some(key) = self.key_before_wipe(&mut ledger, &now.contents).await?
-            {
-                self.write_keys(&now, key, Some((&ledger.location, true))).await?;
+            let ledger = self.ledger_in(location, &now.contents);
+            if now.contents.is_blank() && self.begin_refill(&now, ledger.clone()).await? {
                 continue;
             }
             if now.contents.ledger.is_none() {
                 self.check_for_another_store(&ledger, &now.contents).await?;
             }
             if now.contents.is_blank() {
-                if now.contents.settings.is_empty() || !self.is_command {
-                    return Ok(done);
+                if now.contents.settings.is_empty() || !self.is_command || !self.records {
+                    return Ok(None);
                 }
                 if !location.contains("://") {
                     create_dir_durably(location.as_ref())?;
                 }
             }
-            match &now.contents.key {
-                Some(key) => {
-                    let recorded = ledger.read(key, &now.contents).await?;
-                    break (ledger, recorded, key.clone());
-                }
-                None => _ = self.write_keys(&now, self.next_key(None)?, None).await?,
+            if now.contents.key.is_some() {
+                return Ok(Some((now.contents, ledger)));
             }
-        };
-        // The ledger was read first, so an order that it has and etcd lacks is not merely new.
-        let token = self.store.admin_token();
-        let keys = [key.clone(), key.with_token(token)?];
-        let keys = &keys[..1 + usize::from(token.is_some())];
-        let now = loop {
-            let mut now = self.read().await?;
-            ensure!(
-                now.contents.key.as_ref().is_some_and(|it| it.id() == key.id()),
-                "etcd has lost its data just now\nhint: run this again"
-            );
-            let Some((order, is_lost)) =
-                self.next_repair(&mut now.contents, &ledger, &recorded, keys)?
-            else {
-                break now;
-            };
-            let name = order.name.clone();
-            if self.write_order(&now, order).await? && is_lost {
-                done.recovered.insert(name);
-            }
-        };
-        done.clusters = recorded.clusters(keys, now.contents.election.unwrap_or_default());
-        let is_new = now.contents.election.is_some_and(|it| !recorded.knows(it.cluster));
-        if !self.records || self.record(&now, &ledger, &done.clusters, is_new).await? {
-            done.ledger = Some(ledger);
-            return Ok(done);
-        }
-        let again = Box::pin(self.run()).await?;
-        Ok(Reconciled { recovered: &done.recovered | &again.recovered, ..again })
-    }
-
-    /// Has the ledger kept in this bundle store from now on, and begins one there.
-    pub async fn move_to(&self, location: &str) -> Result<()> {
-        let Some(fleet) = self.store.fleet_name() else { return Ok(()) };
-        loop {
-            let now = self.read().await?;
-            let key = self.next_key(now.contents.key.clone())?;
-            let ledger = Ledger::new(location, fleet, self.patience);
-            ledger.record(&key, &[]).await?;
-            if !self
-                .write_keys(&now, key.clone(), Some((location, now.contents.is_being_refilled())))
-                .await?
-            {
-                continue;
-            }
-            let signer = key.signer(self.store.admin_token())?;
-            ledger.name(&key, &signer, now.contents.election.unwrap_or_default()).await?;
-            if let Some(old) = now.contents.ledger_location().filter(|it| *it != location) {
-                let signed = Signed::new(&location, &signer)?;
-                let _ = Ledger::new(old, fleet, TIME_TO_FORWARD).forward(key.id(), signed).await;
-            }
-            return Ok(());
+            self.write_keys(&now, &self.next_key(now.contents.deleted_key())?, None).await?;
         }
     }
 
-    async fn read(&self) -> Result<Reading> {
+    pub(super) fn ledger_in(&self, location: &str, now: &Contents) -> Ledger {
+        Ledger::new(location, self.store.fleet_name().unwrap_or_default(), now, self.patience)
+    }
+
+    pub(super) async fn read(&self) -> Result<Reading> {
         let snapshot = self.store.snapshot().await?;
         let contents = Contents::of(&snapshot);
         if let Some(why) = &contents.blocked {
@@ -167,96 +152,52 @@ impl<'a> Reconciler<'a> {
         Ok(Reading { snapshot, contents })
     }
 
-    fn next_key(&self, last: Option<StoreKey>) -> Result<StoreKey> {
+    pub(super) fn next_key(&self, last: Option<StoreKey>) -> Result<StoreKey> {
         StoreKey::for_next_order(last, self.store.admin_token())
     }
 
-    /// For a blank store, the key of the one that was here before, if the ledger has its orders.
-    async fn key_before_wipe(
-        &self,
-        ledger: &mut Ledger,
-        now: &Contents,
-    ) -> Result<Option<StoreKey>> {
-        let found = match (self.store_id, now.election) {
-            (None, Some(etcd)) => ledger.find(Alias::OnEtcd(etcd.cluster)).await?,
-            (id, _) => id,
-        };
-        let Some(id) = found.filter(|id| now.key.as_ref().is_none_or(|it| it.id() != *id)) else {
-            return Ok(None);
-        };
-        let key = self.next_key(Some(StoreKey::of_store(id, now.key.as_ref())))?;
-        let recorded = ledger.read(&key, now).await?;
-        if recorded.is_empty() {
-            return Ok((!self.remembered.is_empty()).then_some(key));
-        }
-        ensure!(
-            recorded.has_any_by(&key),
-            "etcd is empty, and its orders in `{}` were not signed with this admin token\n\
-             hint: to get them back, give etcd and this command the token of that time; to start \
-             afresh, delete that file",
-            ledger.path(id)
-        );
-        Ok(Some(key))
-    }
-
-    /// Before a store begins its ledger. It may have taken the place of one whose orders are there.
-    async fn check_for_another_store(&self, ledger: &Ledger, now: &Contents) -> Result<()> {
-        let on_this_etcd = Alias::OnEtcd(now.election.unwrap_or_default().cluster);
-        let alias = if now.is_blank() { Alias::Latest } else { on_this_etcd };
-        let is_other = |id: &StoreId| now.key.as_ref().is_none_or(|it| it.id() != *id);
-        let Some(id) = ledger.find(alias).await?.filter(is_other) else { return Ok(()) };
-        if ledger.clone().read(&StoreKey::of_store(id, None), now).await?.is_empty() {
-            return Ok(());
-        }
-        let (place, id) = (&ledger.location, hex::encode(id));
-        let (whose, first) = match alias {
-            Alias::Latest => ("a store on another cluster of etcd", ""),
-            Alias::OnEtcd(_) => ("a store that this etcd had before", "wipe etcd and "),
-        };
-        bail!(LedgerError::Untrusted(format!(
-            "`{place}` has the orders of {whose}\n\
-             hint: to get them back, {first}run `tailcut sync --bundle-store {place} --from {id}`; if \
-             they are another fleet's or are not wanted, delete `{}` there",
-            ledger.alias_name(alias)
-        )))
-    }
-
-    /// The next state to write to etcd, and whether that is one which it had lost.
+    /// The next state to write to etcd. The `first` key is the one that it had before any repair.
     fn next_repair(
         &self,
         now: &mut Contents,
         ledger: &Ledger,
         recorded: &Recorded,
-        keys: &[StoreKey],
-    ) -> Result<Option<(Order, bool)>> {
-        let [signed, unknown] = recorded.beyond(now, keys);
-        if let Some(order) = unknown.iter().find(|it| now.has_lost(it)) {
+        first: &StoreKey,
+    ) -> Result<Option<Order>> {
+        let mut keys = vec![first.clone()];
+        keys.extend(self.store.admin_token().map(|it| first.with_token(Some(it))).transpose()?);
+        let [signed, unknown] = recorded.beyond(now, &keys);
+        if let Some(order) = unknown.first() {
             bail!(LedgerError::Untrusted(order.why_untrusted()));
         }
-        let key = now.key.clone().unwrap_or_default();
-        if recorded.supersedes(&key) && key.can_sign(self.store.admin_token()) {
-            bail!(LedgerError::Untrusted(format!(
+        self.check_token(&now.key.clone().unwrap_or_default(), ledger, recorded)?;
+        now.make_up_for(signed.iter().chain(&self.remembered));
+        Ok(now.lost.values().next().cloned().or_else(|| now.next_restored(recorded.orders())))
+    }
+
+    pub(super) fn check_token(
+        &self,
+        key: &StoreKey,
+        ledger: &Ledger,
+        recorded: &Recorded,
+    ) -> Result<()> {
+        ensure!(
+            !(recorded.supersedes(key) && key.can_sign(self.store.admin_token())),
+            LedgerError::Untrusted(format!(
                 "etcd has gone back to before its admin token was replaced, and this is the old one\n\
                  hint: replace it again with `etcdctl user passwd tailcut-admin`; if it never was, \
                  `{}` is damaged, so delete that",
                 ledger.path(key.id())
-            )));
-        }
-        now.make_up_for(signed.iter().chain(&self.remembered));
-        if let Some(order) = now.lost.values().next() {
-            return Ok(Some((order.clone(), true)));
-        }
-        Ok(signed.first().and_then(|undone| {
-            let restored = now.order_of(&undone.name)?;
-            let serials = restored.serials.union(&undone.serials);
-            Some((Order { serials, is_merged: true, ..restored }, false))
-        }))
+            ))
+        );
+        Ok(())
     }
 
     /// The key that checks signatures stays, since other orders that it signed may be waiting.
-    async fn write_order(&self, now: &Reading, mut order: Order) -> Result<bool> {
+    async fn write_order(&self, now: &Reading, mut order: Order, is_lost: bool) -> Result<bool> {
         let Contents { key, election, metadata, .. } = &now.contents;
-        let key = key.clone().unwrap_or_default().after(order.serials.latest());
+        let mut key = key.clone().unwrap_or_default().after(order.serials.latest());
+        key.is_repair = is_lost;
         if order.is_merged {
             order.serials = order.serials.then(key.order);
         }
@@ -278,17 +219,14 @@ impl<'a> Reconciler<'a> {
         self.write(now, &writes).await
     }
 
-    /// `ledger` is its location, and whether etcd is being refilled from there.
-    async fn write_keys(
+    pub(super) async fn write_keys(
         &self,
         now: &Reading,
-        key: StoreKey,
-        ledger: Option<(&str, bool)>,
+        key: &StoreKey,
+        ledger: Option<&LedgerKey>,
     ) -> Result<bool> {
-        let key = Checksum::FIELD.write(&key)?;
-        let ledger =
-            ledger.map(|(location, refills)| LedgerKey { location: location.into(), refills });
-        let ledger = ledger.map(|it| Checksum::FIELD.write(&it)).transpose()?;
+        let key = Checksum::FIELD.write(key)?;
+        let ledger = ledger.map(|it| Checksum::FIELD.write(it)).transpose()?;
         let mut writes = vec![(Section::Metadata, StoreKey::KEY, Some(&*key))];
         writes.extend(ledger.as_deref().map(|it| (Section::Metadata, LedgerKey::KEY, Some(it))));
         self.write(now, &writes).await
@@ -301,46 +239,44 @@ impl<'a> Reconciler<'a> {
     }
 
     /// Copies etcd's state to the ledger. False if etcd had to change first, or has changed meanwhile.
-    /// It `is_new` to the ledger if that does not list its cluster yet.
-    async fn record(
-        &self,
-        now: &Reading,
-        ledger: &Ledger,
-        clusters: &Clusters,
-        is_new: bool,
-    ) -> Result<bool> {
-        let (Contents { key, election, .. }, token) = (&now.contents, self.store.admin_token());
-        let (key, etcd) = (key.clone().unwrap_or_default(), election.unwrap_or_default());
+    async fn record(&self, now: &Reading, ledger: &Ledger, recorded: &Recorded) -> Result<bool> {
+        let (contents, token) = (&now.contents, self.store.admin_token());
+        let key = contents.key.clone().unwrap_or_default();
         if !key.can_sign(token) {
             if token.is_some() {
-                self.write_keys(now, self.next_key(Some(key))?, None).await?;
+                self.write_keys(now, &self.next_key(Some(key))?, None).await?;
                 return Ok(false);
             }
             // The summaries are signed already, and are all there is of release 0.5's orders.
-            let summaries = now.contents.summaries.values().filter(|it| it.is_by(&key));
+            let summaries = contents.summaries.values().filter(|it| it.is_by(&key));
             if !self.is_command {
-                ledger.record(&key, &Vec::from_iter(summaries.cloned())).await?;
+                ledger.record_summaries(&key, &Vec::from_iter(summaries.cloned())).await?;
             }
             return Ok(true);
         }
-        let signer = key.signer(token)?;
-        let orders: Result<Vec<_>> =
-            now.contents.orders().map(|it| it.signed(clusters, &signer)).collect();
+        let (signer, old) = (key.signer(token)?, contents.ledger.as_ref());
         let stored = async {
-            ledger.record(&key, &orders?).await?;
-            if self.is_command || is_new || now.contents.ledger.as_ref().is_none_or(|it| it.refills)
-            {
-                ledger.name(&key, &signer, etcd).await?;
+            let has_written =
+                ledger.record(&key, &signer, &Vec::from_iter(contents.orders())).await?;
+            let has_new_owner = recorded.owner() != contents.election.map(|it| it.cluster);
+            if self.is_command || has_new_owner || old.is_none_or(|it| it.refills) {
+                ledger.name(&key, &signer, self.store.addresses()).await?;
             }
-            anyhow::Ok(())
+            anyhow::Ok(has_written)
         };
         let stored = stored.await;
-        let wanted = LedgerKey { location: ledger.location.clone(), refills: false };
-        // A refill has ended though we cannot write, but no ledger has begun.
-        if now.contents.ledger.as_ref().map_or(stored.is_ok(), |it| *it != wanted) {
-            let is_written = self.write_keys(now, key, Some((&wanted.location, false))).await?;
-            return stored.map(|()| is_written);
+        let location = ledger.location.clone();
+        let mut wanted = LedgerKey { location, refills: false, ..old.cloned().unwrap_or_default() };
+        if self.is_command && self.forward(contents, &wanted, &signer).await {
+            wanted.left = None;
         }
-        stored.map(|()| true)
+        // A refill has ended though we cannot write, but no ledger has begun.
+        if old.map_or(stored.is_ok(), |it| *it != wanted) {
+            let is_written = self.write_keys(now, &key, Some(&wanted)).await?;
+            return stored.map(|_| is_written);
+        }
+        // An S3 with no conditional writes may have let us replace an order that came meanwhile.
+        let last = now.snapshot.get(Section::Metadata, StoreKey::KEY);
+        Ok(!stored? || self.store.get(Section::Metadata, StoreKey::KEY).await?.as_deref() == last)
     }
 }

@@ -103,7 +103,8 @@ impl Settings {
         let mut settings: Self = Checksum::FIELD.read(json).with_context(|| {
             format!(
                 "the store's settings for `{model}` are damaged, or not ones that this tailcut can read\n\
-                 hint: restore the store, or delete its key `settings/{model}` and configure it again"
+                 hint: run `tailcut sync`, which mends etcd from the bundle store; failing that, restore \
+                 the store, or delete its key `settings/{model}` and configure it again"
             )
         })?;
         settings.defaults.clamp();

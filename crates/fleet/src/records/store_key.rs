@@ -21,7 +21,8 @@ use super::checksum::Checksum;
 const ROUNDS: NonZeroU32 = NonZeroU32::new(100_000).unwrap();
 const SIGNATURE_BYTES: usize = 64;
 
-/// Drawn at random by the first command that writes to a store. A backup has it, and a wiped store gets it back with its orders.
+/// Drawn at random by the first command that writes to a store. A wiped store gets it back with its
+/// orders, and a backup that is restored at other addresses draws another.
 pub type StoreId = [u8; 16];
 
 /// It lies in the section `lasting`, and every command writes it along with its order.
@@ -32,6 +33,9 @@ pub struct StoreKey {
     /// Grows with every order, since one may bring back what was withdrawn. It keeps up with the
     /// clock, so that it also grows past those that a restored store has forgotten.
     pub order: u64,
+    /// The last write put a lost order back, and no command has given one since.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_repair: bool,
 }
 
 impl StoreKey {
@@ -43,7 +47,12 @@ impl StoreKey {
 
     /// For a store that gets its identity back after a wipe. Its orders go on from the `last`.
     pub fn of_store(id: StoreId, last: Option<&Self>) -> Self {
-        Self { salt: id, public: Vec::new(), order: last.map_or(0, |it| it.order) }
+        Self {
+            salt: id,
+            public: Vec::new(),
+            order: last.map_or(0, |it| it.order),
+            is_repair: false,
+        }
     }
 
     pub fn for_next_order(last: Option<Self>, admin_token: Option<&str>) -> Result<Self> {
@@ -55,7 +64,11 @@ impl StoreKey {
     /// For the next order, which also comes after this `serial`.
     pub fn after(self, serial: u64) -> Self {
         let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-        Self { order: now_ms.max(self.order.max(serial).saturating_add(1)), ..self }
+        Self {
+            order: now_ms.max(self.order.max(serial).saturating_add(1)),
+            is_repair: false,
+            ..self
+        }
     }
 
     pub fn with_token(&self, admin_token: Option<&str>) -> Result<Self> {

@@ -6,32 +6,19 @@
 //! On etcd each write is an [`Order`], which builds on any that etcd has lost, and is in the ledger before
 //! the write returns.
 
-use std::cell::RefCell;
-
 use anyhow::{Context, Result, bail, ensure};
 
 use super::checksum::Checksum;
+use super::command_memory::CommandMemory;
 use super::contents::{Contents, settings_of};
 use super::metadata::Metadata;
 use super::model::Model;
 use super::order::{Order, Serials};
-use super::reconcile::{Reconciled, Reconciler};
+use super::reconcile::Reconciler;
 use super::report::Report;
 use super::settings::Settings;
 use super::store_key::StoreKey;
 use crate::store::{Election, Entry, Section, Store};
-
-tokio::task_local! {
-    static UNRECORDED: RefCell<Vec<Order>>;
-}
-
-/// Has a command's writes go to etcd alone, for a withdrawal that cannot wait for the bundle store. It
-/// also returns their orders, for the caller to record.
-pub async fn without_ledger<T>(command: impl Future<Output = T>) -> (T, Vec<Order>) {
-    UNRECORDED
-        .scope(RefCell::default(), async { (command.await, UNRECORDED.with(RefCell::take)) })
-        .await
-}
 
 pub(crate) struct Transaction<'a> {
     store: &'a dyn Store,
@@ -54,9 +41,12 @@ pub(crate) struct Transaction<'a> {
 
 impl<'a> Transaction<'a> {
     pub async fn of(store: &'a dyn Store, name: &'a str) -> Result<Self> {
-        let mut stored = store.snapshot().await?;
+        let mut stored = CommandMemory::read(store, name).await?;
         let contents = Contents::of(&stored);
-        let (serials, is_blank) = (contents.serials_of(name), contents.is_blank());
+        // What is built on a damaged state must not pass for having all of the ledger's order.
+        let is_damaged = contents.damage.contains_key(name);
+        let serials = if is_damaged { Serials::default() } else { contents.serials_of(name) };
+        let is_blank = contents.is_blank();
         let Contents { mut models, mut settings, mut metadata, blocked, election, .. } = contents;
         // An `undeploy` that is killed on a folder may leave this behind.
         if !stored.models.contains_key(name) && settings.get(name).is_some_and(|it| it.undeployed) {
@@ -197,9 +187,10 @@ impl<'a> Transaction<'a> {
             bail!("{why}");
         }
         // If this puts lost orders back, the write below loses its race, and is decided afresh.
-        let Reconciled { ledger, clusters, .. } = match UNRECORDED.try_with(|_| ()) {
-            Ok(()) => Reconciled::default(),
-            Err(_) => Reconciler::again(self.store).run().await?,
+        let is_withdrawal = CommandMemory::is_withdrawal();
+        let ledger = match is_withdrawal {
+            true => None,
+            false => Reconciler::again(self.store).run().await?.ledger,
         };
         let read = [
             (Section::Models, self.name, self.stored_model.as_deref()),
@@ -220,6 +211,7 @@ impl<'a> Transaction<'a> {
             model: model.cloned(),
             settings: settings.clone(),
             metadata: Some(self.metadata.of(self.name)),
+            keeps_ledger: false,
             is_merged: false,
         });
         let summary = order.as_ref().map(|it| it.summary(&signer)).transpose()?;
@@ -235,18 +227,23 @@ impl<'a> Transaction<'a> {
             .extend(summary.as_deref().map(|json| (Section::Metadata, &*summary_key, Some(json))));
         // This changes every time, so no reading that began before the last write still holds.
         writes.push((Section::Metadata, StoreKey::KEY, Some(&key_json)));
-        let is_written = self.store.write_if(&read, &writes).await?;
+        let is_written = match is_withdrawal {
+            true => self.store.write_if(&read, &writes).await?,
+            false => self.store.write_leaving_room(&read, &writes).await?,
+        };
         // Settings that etcd has lost must not be recorded as none.
         let writes_settings = writes.iter().any(|(section, ..)| *section == Section::Settings);
         let is_sound = writes_settings || self.settings().is_ok();
         let Some(order) = order.filter(|_| is_written && is_sound) else { return Ok(is_written) };
-        match ledger {
-            Some(ledger) => {
-                let recorded = ledger.record(&key, &[order.signed(&clusters, &signer)?]).await;
-                recorded
-                    .context("the order is in effect, but is not yet durable; run this again")?;
+        CommandMemory::add(order.clone());
+        if let Some(ledger) = ledger {
+            let recorded = ledger.record(&key, &signer, &[order]).await;
+            recorded.context("the order is in effect, but is not yet durable; run this again")?;
+            // An S3 with no conditional writes may have let us replace an order that came meanwhile.
+            let now = self.store.get(Section::Metadata, StoreKey::KEY).await;
+            if now.is_ok_and(|it| it != Some(key_json)) {
+                let _ = Reconciler::again(self.store).run().await;
             }
-            None => _ = UNRECORDED.try_with(|all| all.borrow_mut().push(order)),
         }
         Ok(is_written)
     }

@@ -182,15 +182,18 @@ pub fn advance(model: &Model, fleet: &[Report], waited: Duration) -> Option<Mode
                 None
             }
         }
-        Phase::Promoting if switched && rollout.reverts => {
-            end(to, Outcome::RolledBack { version: from.clone(), reason: ON_REQUEST.into() })
-        }
+        Phase::Promoting if switched && rollout.reverts => match rollout.instead_of.clone() {
+            Some(from) if model.versions.contains_key(&from) => {
+                end(to, Outcome::Finished { from, to: to.clone() })
+            }
+            _ => end(to, Outcome::RolledBack { version: from.clone(), reason: ON_REQUEST.into() }),
+        },
         Phase::Promoting if switched && !is_old_in_use => {
             end(to, Outcome::Finished { from: from.clone(), to: to.clone() })
         }
         // The last rollout stands, and so it can still be undone.
         Phase::RollingBack { .. } if switched && rollout.reverts => {
-            Some(Model { rollout: None, ..model.clone() })
+            model.with_rollback_resumed().or_else(|| Some(Model { rollout: None, ..model.clone() }))
         }
         Phase::RollingBack { reason } if switched => {
             end(from, Outcome::RolledBack { version: to.clone(), reason: reason.clone() })

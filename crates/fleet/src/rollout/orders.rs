@@ -9,6 +9,11 @@ const REPLACED: &str = "an operator asked for another version";
 const UNDEPLOYED: &str = "an operator undeployed it";
 
 impl Rollout {
+    /// Whether it is a rollback that has moved no traffic yet.
+    pub(crate) fn is_loading_the_way_back(&self) -> bool {
+        self.reverts && self.phase == Phase::Loading
+    }
+
     /// A second start of its version replaces the plan, or fails.
     fn start_again(&mut self, plan: Plan) -> Result<()> {
         let to = &self.to;
@@ -44,7 +49,7 @@ impl Model {
             self.too_late_to_hold()
         );
         // A way back that has moved no traffic yet has nothing to undo.
-        self.rollout.take_if(|it| it.reverts && it.phase == Phase::Loading && self.current == to);
+        self.rollout.take_if(|it| it.is_loading_the_way_back() && self.current == to);
         // To ask for the version that served before the rollout is to abandon that.
         if self.current == to {
             return Ok(self.abandon());
@@ -52,6 +57,14 @@ impl Model {
         ensure!(!self.is_rolling_back(), self.rolling_back());
         match &mut self.rollout {
             Some(rollout) if rollout.to == to => rollout.start_again(plan)?,
+            // A rollback that cannot load must not hold up another way out of the same version.
+            Some(rollout) if rollout.is_loading_the_way_back() && !plan.has_trial() => {
+                let back = rollout.instead_of.take().unwrap_or(rollout.to.clone());
+                self.begin(to.to_owned(), plan, servers, true);
+                self.rollout
+                    .iter_mut()
+                    .for_each(|it| it.instead_of = (back != to).then(|| back.clone()));
+            }
             Some(rollout) => bail!(
                 "`{}` is already rolling out version `{}`\n\
                  hint: end that with `tailcut rollout promote` or `tailcut rollout rollback`",
@@ -90,6 +103,7 @@ impl Model {
             && let Some(rollout) = &mut self.rollout
         {
             rollout.phase = Phase::RollingBack { reason: REPLACED.into() };
+            rollout.instead_of = None;
         }
         self
     }
@@ -144,6 +158,9 @@ impl Model {
 
     /// Abandons the rollout under way, or else undoes the one that finished last.
     pub fn roll_back(mut self, servers: usize) -> Result<Self> {
+        if let Some(resumed) = self.with_rollback_resumed() {
+            return Ok(resumed);
+        }
         match (&mut self.rollout, &self.outcome) {
             // This ends on the very version that the operator wants to leave.
             (Some(Rollout { phase: Phase::RollingBack { .. }, reverts: true, .. }), _) => bail!(
@@ -180,6 +197,15 @@ impl Model {
             ),
         }
         Ok(self)
+    }
+
+    /// With the rollback whose place the rollout [has taken](Rollout::instead_of), unless that has the traffic.
+    pub(crate) fn with_rollback_resumed(&self) -> Option<Self> {
+        let rollout = self.rollout.as_ref().filter(|it| it.phase != Phase::Promoting)?;
+        let back = rollout.instead_of.clone().filter(|it| self.versions.contains_key(it))?;
+        let mut resumed = self.clone();
+        resumed.begin(back, Plan { hold_s: Some(0), ..Plan::DEFAULT }, rollout.servers, true);
+        Some(resumed)
     }
 
     /// As it will be once the rollback under way has ended.
@@ -270,9 +296,19 @@ impl Model {
     fn begin(&mut self, to: String, plan: Plan, servers: usize, reverts: bool) {
         self.untried.remove(&to);
         let (phase, began, witnesses) = (Phase::Loading, self.epoch + 1, [].into());
-        let (vacates, pauses) = (false, Pauses::default());
-        self.rollout =
-            Some(Rollout { to, phase, plan, began, servers, reverts, vacates, witnesses, pauses });
+        let (instead_of, vacates, pauses) = Default::default();
+        self.rollout = Some(Rollout {
+            to,
+            phase,
+            plan,
+            began,
+            servers,
+            reverts,
+            instead_of,
+            vacates,
+            witnesses,
+            pauses,
+        });
     }
 
     pub(crate) fn too_late_to_hold(&self) -> String {

@@ -173,13 +173,27 @@ fn going_back_waits_for_half_of_the_frontends() {
 }
 
 #[test]
-fn going_back_can_be_tried_again_and_gives_way_to_no_third_version() {
+fn going_back_can_be_tried_again_and_gives_way_to_no_canary() {
     let model = going_back();
     let failed = run_to_end(stored(advance(&model, &with_broken(&model, 10), NOW).unwrap()));
     assert_eq!(failed.current, "2");
     assert_eq!(run_to_end(stored(failed.roll_back(10).unwrap())).current, "1");
-    for hold_s in [Some(0), Some(10), None] {
+    for hold_s in [Some(10), None] {
         assert!(model.clone().start("3", Plan { hold_s, ..Plan::DEFAULT }, 10).is_err());
+    }
+}
+
+#[test]
+fn a_rollout_that_replaces_a_rollback_never_ends_on_the_withdrawn_version() {
+    let at_once = Plan { hold_s: Some(0), ..Plan::DEFAULT };
+    let model = stored(going_back().start("3", at_once, 10).unwrap());
+    let finished = run_to_end(model.clone());
+    assert_eq!(finished.current, "3");
+    let reason = "no memory".to_owned();
+    let mut failed = model.clone();
+    failed.rollout.as_mut().unwrap().phase = Phase::RollingBack { reason };
+    for next in [failed, model.roll_back(10).unwrap(), finished.roll_back(10).unwrap()] {
+        assert_eq!(run_to_end(stored(next)).current, "1");
     }
 }
 

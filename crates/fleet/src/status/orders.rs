@@ -25,7 +25,8 @@ impl Compared {
             return Ok(Self { contents, loss: None, risk: None });
         };
         let key = contents.key.clone().unwrap_or_default();
-        let recorded = match Ledger::new(location, fleet, PATIENCE).read(&key, &contents).await {
+        let mut ledger = Ledger::new(location, fleet, &contents, PATIENCE);
+        let recorded = match ledger.read(&key, &contents).await {
             Ok(recorded) => recorded,
             Err(error) => {
                 let risk =
@@ -33,6 +34,9 @@ impl Compared {
                 return Ok(Self { contents, loss: None, risk });
             }
         };
+        if let Err(error) = ledger.check_owner(&recorded, key.id()) {
+            return Ok(Self { contents, loss: Some(error.to_string()), risk: None });
+        }
         let unrecorded = contents.orders().filter(|it| !recorded.has(it));
         let risk = list(unrecorded.map(|it| it.name)).map(|names| {
             format!("the last orders on {names} are not yet durable, as only etcd has them; run `tailcut sync`")

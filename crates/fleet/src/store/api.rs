@@ -1,6 +1,6 @@
 //! The little that the fleet asks of a store.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -162,6 +162,12 @@ pub trait Store: Send + Sync {
     /// the first few of them, and a crash may leave only those, so their order matters.
     async fn write_if(&self, read: &[Entry<'_>], writes: &[Entry<'_>]) -> Result<bool>;
 
+    /// Like [`Self::write_if`], but it refuses values that come near the store's limit on their size.
+    /// That leaves room for the withdrawal that may have to follow.
+    async fn write_leaving_room(&self, read: &[Entry<'_>], writes: &[Entry<'_>]) -> Result<bool> {
+        self.write_if(read, writes).await
+    }
+
     /// Durably writes `new` if the key still holds `old`, and says whether it did.
     async fn swap(
         &self,
@@ -182,6 +188,11 @@ pub trait Store: Send + Sync {
     /// The name of our keys in etcd. A folder has none, and needs no second copy of its orders.
     fn fleet_name(&self) -> Option<&str> {
         None
+    }
+
+    /// Where we reach etcd. A loopback address comes with the name of our machine.
+    fn addresses(&self) -> BTreeSet<String> {
+        BTreeSet::new()
     }
 
     /// What gives us the right to write, if nodes that can read lack it.

@@ -4,6 +4,7 @@
 //! connection. After a wipe or a restore etcd gives the same revisions to another history, and nothing in
 //! its replies says so.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -21,7 +22,7 @@ use tokio::time::sleep;
 use super::api::{Entries, Entry, Lease, Put, Section, Snapshot, Store};
 use super::credentials::Credentials;
 use super::election::Election;
-use super::etcd_connection::{Connection, LARGEST_REPLY};
+use super::etcd_connection::{Connection, LARGEST_REPLY, TooLarge};
 use crate::backoff::Backoff;
 
 /// How many keys are read at once, so that each reply comes in time however large the fleet is.
@@ -51,6 +52,39 @@ impl Etcd {
 
     async fn run(&self, txn: Txn) -> Result<TxnResponse> {
         self.connection.call(|client| async { keys(client).txn(txn.clone()).await }).await
+    }
+
+    async fn write_when(&self, conditions: Vec<Compare>, writes: &[Entry<'_>]) -> Result<bool> {
+        self.connection.ensure_writes_last().await?;
+        let writes = writes.iter().map(|&(section, key, new)| match new {
+            Some(new) => TxnOp::put(self.key(section, key), new, None),
+            None => TxnOp::delete(self.key(section, key), None),
+        });
+        Ok(self
+            .run(Txn::new().when(conditions).and_then(Vec::from_iter(writes)))
+            .await?
+            .succeeded())
+    }
+
+    /// Compares the old values here, and sends only their revisions.
+    async fn write_by_revisions(&self, read: &[Entry<'_>], writes: &[Entry<'_>]) -> Result<bool> {
+        let gets =
+            read.iter().map(|&(section, key, _)| (self.key(section, key), GetOptions::new()));
+        let (replies, _) = self.get_each(&Vec::from_iter(gets)).await?;
+        let mut unchanged = Vec::new();
+        for (&(section, key, old), got) in read.iter().zip(&replies) {
+            let now = got.kvs().first();
+            if now.map(|it| entry("", it).1).as_deref() != old {
+                return Ok(false);
+            }
+            let revision = now.map_or(0, KeyValue::mod_revision);
+            unchanged.push(Compare::mod_revision(
+                self.key(section, key),
+                CompareOp::Equal,
+                revision,
+            ));
+        }
+        self.write_when(unchanged, writes).await
     }
 
     /// The replies to several reads at one revision, and the header that names it.
@@ -131,10 +165,6 @@ impl Etcd {
         {
             return Ok(None);
         }
-        let position = match since.and(snapshot.election) {
-            Some(known) => known.position,
-            None => self.connection.position().await?,
-        };
         let mut has_changed = false;
         let Snapshot { models, settings, metadata, .. } = snapshot;
         for (old, new) in [models, settings, metadata].into_iter().zip(read) {
@@ -144,7 +174,7 @@ impl Etcd {
         }
         snapshot.revision = Some((generation, revision));
         let (cluster, term) = (header.cluster_id(), header.raft_term());
-        snapshot.election = Some(Election { cluster, term, position, restores: 0 });
+        snapshot.election = Some(Election { cluster, term });
         Ok(Some(has_changed))
     }
 
@@ -263,17 +293,19 @@ impl Store for Etcd {
     }
 
     async fn write_if(&self, read: &[Entry<'_>], writes: &[Entry<'_>]) -> Result<bool> {
-        self.connection.ensure_writes_last().await?;
+        match self.write_leaving_room(read, writes).await {
+            Err(error) if error.is::<TooLarge>() => self.write_by_revisions(read, writes).await,
+            ended => ended,
+        }
+    }
+
+    /// The request holds the old values beside the new ones, so it takes twice the room that it must.
+    async fn write_leaving_room(&self, read: &[Entry<'_>], writes: &[Entry<'_>]) -> Result<bool> {
         let unchanged = read.iter().map(|&(section, key, old)| match old {
             Some(old) => Compare::value(self.key(section, key), CompareOp::Equal, old),
             None => Compare::version(self.key(section, key), CompareOp::Equal, 0),
         });
-        let writes = writes.iter().map(|&(section, key, new)| match new {
-            Some(new) => TxnOp::put(self.key(section, key), new, None),
-            None => TxnOp::delete(self.key(section, key), None),
-        });
-        let txn = Txn::new().when(Vec::from_iter(unchanged)).and_then(Vec::from_iter(writes));
-        Ok(self.run(txn).await?.succeeded())
+        self.write_when(unchanged.collect(), writes).await
     }
 
     async fn snapshot(&self) -> Result<Snapshot> {
@@ -303,6 +335,16 @@ impl Store for Etcd {
 
     fn fleet_name(&self) -> Option<&str> {
         Some(&self.cluster)
+    }
+
+    fn addresses(&self) -> BTreeSet<String> {
+        let host = rustix::system::uname().nodename().to_string_lossy().into_owned();
+        let in_full = |it: &String| {
+            let is_local =
+                ["localhost:", "127.", "[::1]"].iter().any(|start| it.starts_with(start));
+            if is_local { format!("{it} on {host}") } else { it.clone() }
+        };
+        self.connection.endpoints().iter().map(in_full).collect()
     }
 
     fn admin_token(&self) -> Option<&str> {

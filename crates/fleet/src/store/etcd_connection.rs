@@ -19,7 +19,6 @@ use tokio::time::timeout;
 use tonic::{Code, Status};
 
 use super::credentials::Credentials;
-use super::election::Position;
 use super::etcd_release;
 use super::etcd_release::Needs;
 
@@ -37,6 +36,14 @@ pub const LARGEST_REPLY: usize = 256 << 20;
      its etcd user; see docs/security.md"
 )]
 pub struct Forbidden(String);
+
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "etcd refused: {0}\n\
+     hint: a model's record grows with its versions, so remove old ones with `tailcut undeploy \
+     MODEL/VERSION`, or raise etcd's `--max-request-bytes`"
+)]
+pub struct TooLarge(String);
 
 /// The outer error is etcd's. The inner one is our refusal to use it.
 type Connecting = future::Shared<BoxFuture<'static, Result<Result<Client, String>, Status>>>;
@@ -168,19 +175,8 @@ impl Connection {
         matches!(reply, Ok(Err(Error::GRpcStatus(it))) if it.message().contains("space exceeded"))
     }
 
-    /// `None` if etcd does not let us know.
-    pub async fn position(&self) -> Result<Option<Position>> {
-        self.call(|mut client| async move {
-            match client.status().await {
-                Ok(it) => Ok(it.header().map(|header| Position {
-                    revision: header.revision() as u64,
-                    index: it.raft_applied_index(),
-                })),
-                Err(Error::GRpcStatus(status)) if is_forbidden(&status) => Ok(None),
-                Err(error) => Err(error),
-            }
-        })
-        .await
+    pub fn endpoints(&self) -> &[String] {
+        &self.0.endpoints
     }
 
     async fn connect(&self, endpoint: &str) -> Result<Client, Error> {
@@ -322,12 +318,9 @@ impl Connection {
                 Ok(Err(Error::GRpcStatus(status))) if status.code() == Code::NotFound => {
                     bail!("etcd refused: {}", status.message())
                 }
-                Ok(Err(Error::GRpcStatus(status))) if is_too_large(&status) => bail!(
-                    "etcd refused: {}\n\
-                     hint: a model's record grows with its versions, so remove old ones with `tailcut \
-                     undeploy MODEL/VERSION`, or raise etcd's `--max-request-bytes`",
-                    status.message()
-                ),
+                Ok(Err(Error::GRpcStatus(status))) if is_too_large(&status) => {
+                    bail!(TooLarge(status.message().into()))
+                }
                 Ok(Err(Error::GRpcStatus(status))) => status.message().to_owned(),
                 Ok(Err(error)) => error.to_string(),
                 Err(()) => "no answer in time".to_owned(),

@@ -49,7 +49,7 @@ async fn the_dead_are_not_kept_by_a_clock_that_is_set_back() {
 /// Rolls out so many versions that the cache has no room for the first, and waits for its sweep.
 async fn outgrow_the_cache(fleet: &Harness, cache: &Path) {
     let _frontend = fleet.frontend("f").await;
-    let later = ["2", "3", "4", "5"].map(|version| fleet.renamed("2", "fashion", version));
+    let later = ["2", "3", "4", "5", "6"].map(|version| fleet.renamed("2", "fashion", version));
     for bundle in &later {
         let elsewhere = fleet.dir.path().join("elsewhere");
         tailcut_fleet::deploy(&fleet.address, bundle, elsewhere.to_str()).await.unwrap();

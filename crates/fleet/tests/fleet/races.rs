@@ -1,6 +1,7 @@
 //! Every pair of commands, with one run whole at each point of the other.
 
 use std::collections::BTreeMap;
+use std::path::PathBuf;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -42,6 +43,11 @@ enum Command {
     Rollout(rollout::Args),
 }
 
+struct Backup {
+    sections: Vec<Entries>,
+    ledger: Vec<(PathBuf, Vec<u8>)>,
+}
+
 struct Operator<'a> {
     fleet: &'a Harness,
     bundles: BTreeMap<String, Bundle>,
@@ -64,14 +70,21 @@ impl Operator<'_> {
         }
     }
 
-    async fn back_up(&self) -> Vec<Entries> {
+    async fn back_up(&self) -> Backup {
+        let files = std::fs::read_dir(self.fleet.bundle_store()).unwrap().flatten();
+        let ledger = files.filter(|it| it.file_name().to_string_lossy().starts_with("orders."));
+        let ledger = ledger.map(|it| (it.path(), std::fs::read(it.path()).unwrap())).collect();
+        Backup { sections: self.sections().await, ledger }
+    }
+
+    async fn sections(&self) -> Vec<Entries> {
         let sections = DURABLE.map(|section| self.fleet.store.list(section));
         futures::future::try_join_all(sections).await.unwrap()
     }
 
-    async fn restore(&self, backup: &[Entries]) {
-        let (now, mut writes) = (self.back_up().await, Vec::<Entry>::new());
-        for ((section, then), now) in DURABLE.into_iter().zip(backup).zip(&now) {
+    async fn restore(&self, backup: &Backup) {
+        let (now, mut writes) = (self.sections().await, Vec::<Entry>::new());
+        for ((section, then), now) in DURABLE.into_iter().zip(&backup.sections).zip(&now) {
             let new = now.keys().filter(|key| !then.contains_key(*key));
             let changed = then.keys().filter(|key| then.get(*key) != now.get(*key));
             writes.extend(
@@ -79,10 +92,8 @@ impl Operator<'_> {
             );
         }
         assert!(self.fleet.store.write_if(&[], &writes).await.unwrap());
-        for file in std::fs::read_dir(self.fleet.bundle_store()).unwrap().flatten() {
-            if file.file_name().to_string_lossy().starts_with("orders.") {
-                std::fs::remove_file(file.path()).unwrap();
-            }
+        for (path, content) in &backup.ledger {
+            std::fs::write(path, content).unwrap();
         }
     }
 
@@ -169,7 +180,7 @@ async fn two_commands_act_as_if_one_came_first(fleet: &Harness) {
     }
 }
 
-async fn race(operator: &Operator<'_>, start: &[Entries], slow: &str, quick: &str) {
+async fn race(operator: &Operator<'_>, start: &Backup, slow: &str, quick: &str) {
     let store = &*operator.fleet.store;
     operator.restore(start).await;
     let (slow_ok, quick_ok) = (operator.run(slow, store).await, operator.run(quick, store).await);

@@ -13,6 +13,7 @@ fn deployed() -> Order {
         model: Some(model),
         settings: Settings::default(),
         metadata: Some(ModelMetadata::default()),
+        keeps_ledger: false,
         is_merged: false,
     }
 }

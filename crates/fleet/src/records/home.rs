@@ -1,0 +1,235 @@
+//! Settles where a store's [ledger](Ledger) is, and which cluster of etcd it belongs to.
+//!
+//! A restored etcd and one with an old disk can hold the same bytes, and a missing ledger looks like a
+//! folder that is not mounted. So none of this is inferred: a command says it, and etcd's
+//! [`LedgerKey`] records it. Only an etcd that is empty has nothing to lose, and is refilled unasked.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+
+use super::contents::{Claim, Contents, LedgerKey};
+use super::ledger::{Alias, Ledger, LedgerError, Recorded};
+use super::reconcile::{Reading, Reconciler};
+use super::store_key::{Signed, Signer, StoreId, StoreKey};
+
+/// The bundle store that was left may be gone.
+const TIME_TO_FORWARD: Duration = Duration::from_secs(2);
+
+impl Reconciler<'_> {
+    /// Makes etcd's state the latest order. Says whether it became a store of its own, which leaves the
+    /// old ledger as it is. It does unless it is known to stand where that ledger's etcd stood, since
+    /// that one may still be running.
+    pub async fn restore(&self) -> Result<bool> {
+        loop {
+            let now = self.read().await?;
+            let contents = &now.contents;
+            let location = contents.ledger_location().context(
+                "this etcd is empty, so no backup was restored to it\n\
+                 hint: to fill it with the latest orders, leave out `--restored`",
+            )?;
+            let old = contents.key.clone().or(contents.deleted_key());
+            let old = old.map_or_else(|| self.next_key(None), Ok)?;
+            let mut ledger = self.ledger_in(location, contents);
+            let elsewhere = self.location.filter(|it| *it != location);
+            let (recorded, is_copy) = match (ledger.read(&old, contents).await, elsewhere) {
+                (Ok(recorded), _) => {
+                    self.check_token(&old, &ledger, &recorded)?;
+                    let is_ours = ledger.check_owner(&recorded, old.id()).is_ok();
+                    ensure!(
+                        !(is_ours && old.is_repair),
+                        "etcd's later orders have been put back already, since a restore with a cluster \
+                         token that was used before looks like an old disk\n\
+                         hint: restore it again with a new `--initial-cluster-token`, and run this again"
+                    );
+                    let is_copy = !self.stands_in(&ledger, &recorded).await?.unwrap_or(is_ours);
+                    (recorded, is_copy)
+                }
+                (Err(error), Some(place)) if LedgerError::is_outage(&error) => {
+                    ledger = self.ledger_in(place, contents);
+                    (Recorded::default(), true)
+                }
+                (Err(error), None) if LedgerError::is_missing(&error) => {
+                    ledger.check_place(contents).await?;
+                    ledger.begin(old.id()).await?;
+                    (Recorded::default(), false)
+                }
+                (Err(error), _) => return Err(error),
+            };
+            let id = if is_copy { rand::random() } else { old.id() };
+            let key = StoreKey::of_store(id, Some(&old)).after(recorded.latest_serial());
+            let key = key.with_token(self.store.admin_token())?;
+            if is_copy {
+                ledger.begin(id).await?;
+            }
+            let restored = LedgerKey {
+                location: ledger.location,
+                claim: Some(Claim::of(contents, key.order)),
+                restored_at: key.order,
+                ..LedgerKey::default()
+            };
+            if self.write_keys(&now, &key, Some(&restored)).await? {
+                return Ok(is_copy);
+            }
+        }
+    }
+
+    /// Whether our etcd is at an address of the one that these orders belong to, if those are known.
+    async fn stands_in(&self, ledger: &Ledger, recorded: &Recorded) -> Result<Option<bool>> {
+        let owner = ledger.find(Alias::OnEtcd(recorded.owner().unwrap_or_default())).await?;
+        let theirs = owner.map(|it| it.addresses).filter(|it| !it.is_empty());
+        Ok(theirs.map(|it| !it.is_disjoint(&self.store.addresses())))
+    }
+
+    /// Has the orders of the store `id` belong to this etcd, if that has an earlier state of the same store.
+    pub async fn claim(&self, id: StoreId) -> Result<()> {
+        loop {
+            let now = self.read().await?;
+            let contents = &now.contents;
+            let key = contents.key.as_ref().filter(|it| it.id() == id);
+            let Some((key, location)) = key.zip(contents.ledger_location()) else { return Ok(()) };
+            let mut ledger = self.ledger_in(location, contents);
+            let at = key.clone().after(ledger.read(key, contents).await?.latest_serial()).order;
+            let (location, claim) = (ledger.location, Some(Claim::of(contents, at)));
+            let claimed =
+                LedgerKey { location, claim, ..contents.ledger.clone().unwrap_or_default() };
+            if self.write_keys(&now, key, Some(&claimed)).await? {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Begins a ledger in the place of one that is missing, if a bundle shows that this is that place.
+    /// Says whether it did.
+    pub async fn replace_missing_ledger(&self) -> Result<bool> {
+        let now = self.read().await?.contents;
+        let Some((key, location)) = now.key.as_ref().zip(now.ledger_location()) else {
+            return Ok(false);
+        };
+        let ledger = self.ledger_in(location, &now);
+        if now.versions_in(location).next().is_none() {
+            return Ok(false);
+        }
+        ledger.check_place(&now).await?;
+        self.check_for_another_store(&ledger, &now).await?;
+        ledger.begin(key.id()).await.map(|()| true)
+    }
+
+    /// Whether another bundle store has our ledger too, as it does if the first was moved there whole.
+    pub async fn has_ledger_in(&self, location: &str) -> Result<bool> {
+        let now = self.read().await?.contents;
+        let mut ledger = self.ledger_in(location, &now);
+        let recorded = ledger.read(&now.key.clone().unwrap_or_default(), &now).await;
+        Ok(now.ledger_location() != Some(location) && recorded.is_ok_and(|it| !it.is_empty()))
+    }
+
+    /// Has the ledger kept in this bundle store from now on.
+    pub async fn move_to(&self, location: &str) -> Result<()> {
+        loop {
+            let now = self.read().await?;
+            let key = self.next_key(now.contents.key.clone())?;
+            let (ledger, old) = (self.ledger_in(location, &now.contents), &now.contents.ledger);
+            let orders = Vec::from_iter(now.contents.orders());
+            ledger.begin(key.id()).await?;
+            ledger.record(&key, &key.signer(self.store.admin_token())?, &orders).await?;
+            let old = old.clone().unwrap_or_default();
+            let left = now.contents.ledger_location().map(str::to_owned);
+            let left = left.filter(|it| it != location).or(old.left.clone());
+            let moved = LedgerKey { location: location.into(), left, ..old };
+            if self.write_keys(&now, &key, Some(&moved)).await? {
+                return self.run().await.map(drop);
+            }
+        }
+    }
+
+    /// Moves the ledger out of a bundle store that no version is left in, which may soon be deleted.
+    pub async fn follow_bundles(&self) -> Result<()> {
+        let now = self.read().await?.contents;
+        let is_left =
+            now.ledger.as_ref().is_some_and(|it| now.versions_in(&it.location).next().is_none());
+        match now.oldest_models_location().filter(|_| is_left && now.damage.is_empty()) {
+            Some(location) => self.move_to(location).await,
+            None => Ok(()),
+        }
+    }
+
+    /// Has the ledger that was [left](LedgerKey::left) send its readers on, and says whether it does.
+    pub(super) async fn forward(&self, now: &Contents, to: &LedgerKey, signer: &Signer) -> bool {
+        let Some((left, key)) = to.left.as_ref().zip(now.key.as_ref()) else { return false };
+        let mut ledger = self.ledger_in(left, now);
+        ledger.patience = TIME_TO_FORWARD;
+        let Ok(location) = Signed::new(&to.location, signer) else { return false };
+        ledger.forward(key.id(), location).await.is_ok()
+    }
+
+    /// Gives a blank etcd the key of the store that was here before, if we have its orders. Says whether we do.
+    pub(super) async fn begin_refill(&self, now: &Reading, mut ledger: Ledger) -> Result<bool> {
+        let contents = &now.contents;
+        let found = match self.store_id {
+            None => self.store_before_wipe(&ledger, contents).await?,
+            known => known,
+        };
+        let Some(id) = found.filter(|id| contents.key.as_ref().is_none_or(|it| it.id() != *id))
+        else {
+            return Ok(false);
+        };
+        let key = self.next_key(Some(StoreKey::of_store(id, contents.key.as_ref())))?;
+        let recorded = ledger.read(&key, contents).await?;
+        if recorded.is_empty() && self.remembered.is_empty() {
+            return Ok(false);
+        }
+        ensure!(
+            recorded.is_empty() || recorded.has_any_by(&key),
+            "etcd is empty, and its orders in `{}` were not signed with this admin token\n\
+             hint: to get them back, give etcd and this command the token of that time; to start \
+             afresh, delete that file",
+            ledger.path(id)
+        );
+        let at = key.clone().after(recorded.latest_serial()).order;
+        let (location, claim) = (ledger.location, Some(Claim::of(contents, at)));
+        let refilling = LedgerKey { location, refills: true, claim, ..LedgerKey::default() };
+        self.write_keys(now, &key, Some(&refilling)).await.map(|_| true)
+    }
+
+    /// The store that was on this cluster, unless a restored copy has stood at its address since.
+    async fn store_before_wipe(&self, ledger: &Ledger, now: &Contents) -> Result<Option<StoreId>> {
+        let on_this_etcd = Alias::OnEtcd(now.election.unwrap_or_default().cluster);
+        let Some(ours) = ledger.find(on_this_etcd).await? else { return Ok(None) };
+        let is_replaced = ledger.find(Alias::Latest).await?.is_some_and(|latest| {
+            latest.store != ours.store && !latest.addresses.is_disjoint(&self.store.addresses())
+        });
+        Ok((!is_replaced).then_some(ours.store))
+    }
+
+    /// Before a store begins its ledger. It may have taken the place of one whose orders are there.
+    pub(super) async fn check_for_another_store(
+        &self,
+        ledger: &Ledger,
+        now: &Contents,
+    ) -> Result<()> {
+        let on_this_etcd = Alias::OnEtcd(now.election.unwrap_or_default().cluster);
+        let alias = if now.is_blank() { Alias::Latest } else { on_this_etcd };
+        let seen = ledger.find(alias).await?;
+        let Some(other) = seen.filter(|it| now.key.as_ref().is_none_or(|key| key.id() != it.store))
+        else {
+            return Ok(());
+        };
+        let (place, nothing) = (&ledger.location, Contents::default());
+        let key = StoreKey::of_store(other.store, None);
+        if self.ledger_in(place, &nothing).read(&key, &nothing).await?.is_empty() {
+            return Ok(());
+        }
+        let (whose, first) = match alias {
+            Alias::Latest => ("a store on another cluster of etcd", ""),
+            Alias::OnEtcd(_) => ("a store that this etcd had before", "wipe etcd and "),
+        };
+        let at = other.addresses.first().map(|it| format!(", at {it}")).unwrap_or_default();
+        bail!(LedgerError::Untrusted(format!(
+            "`{place}` has the orders of {whose}{at}\n\
+             hint: to get them back, {first}run `tailcut sync --bundle-store {place} --from {}`; if \
+             they are another fleet's or are not wanted, delete `{}` there",
+            hex::encode(other.store),
+            ledger.alias_name(alias)
+        )))
+    }
+}
