@@ -40,6 +40,11 @@ def read_model(path: Path, output: str | None, form: str | None) -> tuple[bytes,
     return content, json.loads(notes)
 
 
+def with_exact_sums(model: bytes) -> bytes | None:
+    """Already optimised, as a server runs it where int8 sums can saturate. None if its cannot."""
+    return _run("mend-sums", input=model) or None
+
+
 def read_input(model: Path, port: Fields, flags: Fields) -> tuple[Fields, int, list[str]]:
     """The manifest's `input` and `format`, and notes for the user."""
     given = words(flags | {"port": json.dumps(port)})

@@ -1,13 +1,16 @@
 """The user's model: what it takes, what it gives and what it costs, read from the ONNX file."""
 
 import copy
+import re
 import tempfile
 from collections.abc import Sequence
 from dataclasses import replace
+from functools import cache
 from pathlib import Path
 
 import numpy as np
 import onnxruntime as ort
+from onnx import TensorProto, helper, numpy_helper
 
 from . import executable, outputs
 from .errors import Unusable
@@ -19,8 +22,31 @@ Feed = dict[str, np.ndarray]
 DATATYPES = {"tensor(uint8)": "UINT8", "tensor(float)": "FP32"}
 
 
+IN_BYTES = re.compile(rb"uantize|QLinear|Integer|QGemm|QAttention")
+"""Some operator's name has one of these, if a model multiplies bytes."""
+
+
+@cache
+def _sums_saturate() -> bool:
+    """On AVX2 without VNNI, the runtime adds each pair of products in 16 bits."""
+    x, y = (
+        helper.make_tensor_value_info(*it, None)
+        for it in [("x", TensorProto.UINT8), ("y", TensorProto.INT32)]
+    )
+    weights = numpy_helper.from_array(np.full((64, 16), 127, np.int8), "weights")
+    product = helper.make_node("MatMulInteger", ["x", "weights"], ["y"])
+    graph = helper.make_graph([product], "product", [x], [y], [weights])
+    model = helper.make_model(graph, ir_version=8, opset_imports=[helper.make_opsetid("", 17)])
+    session = open_session(model.SerializeToString(), optimise=False)
+    [sums] = session.run(None, {"x": np.full((1, 64), 255, np.uint8)})
+    return bool((sums != 64 * 255 * 127).any())
+
+
 def open_session(model: bytes, gpu: bool = False, optimise: bool = True) -> ort.InferenceSession:
     """A single-threaded session, as a model server runs. Many threads may call it at once."""
+    may_saturate = optimise and _sums_saturate() and IN_BYTES.search(model)
+    if may_saturate and (mended := executable.with_exact_sums(model)):
+        model, gpu, optimise = mended, False, False
     options = ort.SessionOptions()
     options.intra_op_num_threads = options.inter_op_num_threads = 1
     options.log_severity_level = 4

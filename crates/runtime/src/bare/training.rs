@@ -15,7 +15,7 @@ use tailcut_photo::{Photo, PhotoError};
 
 use super::input::{self, Port};
 use super::{FormFlag, labels, outputs, source};
-use crate::{Runtime, timing};
+use crate::{Device, Runtime, timing};
 
 #[derive(clap::Subcommand)]
 pub enum Step {
@@ -81,6 +81,9 @@ pub enum Step {
         #[arg(long, value_parser = from_json::<InputSpec>)]
         input: InputSpec,
     },
+    /// Writes the model on stdin as a server runs it where sums can saturate, unless that is as it is.
+    #[command(hide = true)]
+    MendSums,
     /// For the Python client: fails if the photo on stdin is damaged, or could be.
     #[command(hide = true)]
     CheckPhoto,
@@ -183,6 +186,11 @@ impl Step {
                     out.write_all(&[row.is_some().into()])?;
                     out.write_all(&row.unwrap_or_default())?;
                 }
+            }
+            Self::MendSums => {
+                let mut model = Vec::new();
+                io::stdin().read_to_end(&mut model)?;
+                out.write_all(&Device::ONE_CORE.with_exact_sums(model)?.unwrap_or_default())?;
             }
             Self::CheckPhoto => {
                 let mut file = Vec::new();

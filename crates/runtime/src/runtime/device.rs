@@ -131,7 +131,12 @@ impl Device {
         if !(is_on_cpu && bundle.graph(role).has_bytes && processor().can_saturate()) {
             return Ok(None);
         }
-        saturation::prevented(self.optimised_from(read(bundle, role)?)?)
+        self.with_exact_sums(read(bundle, role)?.bytes)
+    }
+
+    /// A model as its exporter wrote it, optimised. `None` if none of its sums could saturate.
+    pub(crate) fn with_exact_sums(self, onnx: Vec<u8>) -> Result<Option<Vec<u8>>> {
+        saturation::prevented(self.optimised_from(Onnx::as_given(onnx))?)
     }
 
     /// For a model as its exporter wrote it.
