@@ -32,8 +32,14 @@ def is_alive(pid: int) -> bool:
 
 def named(name: str, server: int) -> list[int]:
     """A server's living `loader`s or `worker`s."""
+
+    def name_of(pid: int) -> str:
+        # A worker has its loader's name until it has first had a core.
+        parents = [read(int(it), "comm") for it in statistics(pid)[1:2]]
+        return "tailcut-worker\n" if parents == ["tailcut-loader\n"] else read(pid, "comm")
+
     alive = filter(is_alive, with_descendants(server))
-    return [it for it in alive if read(it, "comm") == f"tailcut-{name}\n"]
+    return [it for it in alive if name_of(it) == f"tailcut-{name}\n"]
 
 
 def signal_all(pid: int, number: int) -> None:
