@@ -1,19 +1,19 @@
-"""Freezes the servers that hold a request's jobs, once it is too late to run those again."""
+"""Freezes the servers that hold a request's jobs."""
 
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 from fleets import frozen, wait_until
-from monitoring import metric, nodes_of
+from monitoring import is_ready, metric, nodes_of
 
 # Kestrel's proportions, slowed down so that a busy machine changes nothing.
 SLOW_MODEL = {"median_ms": 1600, "deadline_ms": 2400}
 TOO_LATE_TO_RESEND_S = (SLOW_MODEL["deadline_ms"] - SLOW_MODEL["median_ms"]) / 1000
 
 
-def while_freezing(fleet, ask, rows: int, servers=1, among=None):
+def while_freezing(fleet, ask, rows: int, servers=1, spared=0):
     """Calls `ask`, which sends so many `rows` to a fleet with `SLOW_MODEL`. Once all have begun,
-    it freezes the `servers` that have most of them, `among` these pids if any are given."""
+    it freezes the `servers` that have most of them, after passing over so many `spared` ones."""
     metrics = {it["address"]: it["metrics"] for it in nodes_of(fleet, "server")}
     addresses = {it["pid"]: metrics[it["address"]] for it in fleet.description["servers"]}
 
@@ -41,5 +41,24 @@ def while_freezing(fleet, ask, rows: int, servers=1, among=None):
         asking = pool.submit(ask)
         counts = wait_until(held, "every row to begin")
         time.sleep(TOO_LATE_TO_RESEND_S)
-        with frozen(*sorted(among or counts, key=counts.get, reverse=True)[:servers]):
+        with frozen(*sorted(counts, key=counts.get, reverse=True)[spared:][:servers]):
             return asking.result()
+
+
+def hold_up_answers(nodes, only_server, fleet, send, images):
+    """Sends five messages on a stream. The first waits for the frozen `only_server`, and a second
+    server's answers to the others wait behind it until their deadlines have passed."""
+
+    def bytes_sent() -> float:
+        return metric(fleet.http, "tailcut_link_bytes_total", direction="sent")
+
+    wait_until(lambda: is_ready(only_server.ready()["metrics"], "/ready"), "its link")
+    with frozen(only_server.process.pid):
+        before = bytes_sent()
+        send(images[:1])
+        wait_until(lambda: bytes_sent() >= before + images[0].nbytes, "the first job to leave")
+        second = nodes.server().ready()["metrics"]
+        wait_until(lambda: is_ready(second, "/ready"), "a link to the second server")
+        for row in range(1, 5):
+            send(images[row : row + 1], timeout=500_000)
+        time.sleep(1.5)

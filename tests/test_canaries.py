@@ -14,6 +14,7 @@ import pytest
 
 from clients import INFER, connect, json_request, request
 from fleets import DEMO_BUNDLE, SECOND, frozen, wait_until
+from freezing import hold_up_answers
 from open_bugs import final_check
 from processes import named, with_descendants
 from test_commands import models
@@ -410,15 +411,7 @@ def test_an_answer_that_is_refused_as_it_leaves_does_not_speak_for_the_canary(no
     fleet = nodes.frontend()
     nodes.run("rollout", "start", "2", "--canary=1", "--manual")
     with stream(fleet) as (send, receive):
-        # The later messages are answered by the second server, and wait behind the first.
-        with frozen(first.process.pid):
-            send(images[:1])
-            time.sleep(0.2)
-            nodes.server().ready()
-            time.sleep(3)
-            for row in range(1, 5):
-                send(images[row : row + 1], timeout=500_000)
-            time.sleep(1.5)
+        hold_up_answers(nodes, first, fleet, send, images)
         answers = sum(receive()[1] is None for _ in range(5))
 
     def counted_as_answered():

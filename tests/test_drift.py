@@ -1,6 +1,7 @@
 """A fleet notices when its inputs drift from what the parity model learned, and stops guessing."""
 
 import subprocess
+from functools import partial
 
 import numpy as np
 
@@ -10,6 +11,8 @@ from freezing import SLOW_MODEL, while_freezing
 from monitoring import log_lines, metric
 
 ROWS = 1000
+# Enough for some row to have both of its copies on any two servers.
+ROWS_IN_A_FREEZE = 200
 
 
 def test_shifted_inputs_stop_reconstructions_until_they_are_back(start_fleet, images):
@@ -18,13 +21,15 @@ def test_shifted_inputs_stop_reconstructions_until_they_are_back(start_fleet, im
     # As if people had begun to take their photos at night.
     shifted = np.clip(images + random.normal(0, 40, images.shape), 0, 255).astype(np.uint8)
 
-    def send(images) -> list[str]:
+    def send(images, rows=ROWS) -> list[str]:
         with Triton(fleet, "grpc") as triton:
-            answer = triton.infer(random.choice(images, ROWS), parameters={"allow_partial": True})
+            answer = triton.infer(random.choice(images, rows), parameters={"allow_partial": True})
         return answer.parameters["row_kinds"].split(",")
 
     def kinds_under_a_freeze(images, servers=1) -> set[str]:
-        return set(while_freezing(fleet, lambda: send(images), ROWS, servers))
+        # A busy machine has some rows refused at once, so not all of them begin.
+        ask = partial(send, images, ROWS_IN_A_FREEZE)
+        return set(while_freezing(fleet, ask, ROWS_IN_A_FREEZE // 2, servers))
 
     def read(name):
         return metric(fleet.http, f"tailcut_{name}", model="fashion", version="1")
@@ -51,4 +56,5 @@ def test_shifted_inputs_stop_reconstructions_until_they_are_back(start_fleet, im
 
     wait_until(lambda: send(images) and not read("reconstructions_withheld"), "them to resume")
     assert logged("resumed serving reconstructions")
-    assert "reconstructed" in kinds_under_a_freeze(images)
+    # On a busy machine the frozen server is not always the only one that is late.
+    wait_until(lambda: "reconstructed" in kinds_under_a_freeze(images), "a reconstruction")

@@ -7,6 +7,7 @@ import pytest
 
 from bit_flips import flip
 from fleets import frozen, wait_until
+from open_bugs import final_check, open_bug
 from test_known_answers import scores, server_on
 from test_seals import BLACK, LIGHT
 from test_self_checks import cpu_s, deploy
@@ -26,9 +27,7 @@ ARC_TANGENT = [
 ]
 FACTOR = np.float32(1.2345678)
 
-out_of_reach = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="it takes running each query twice"
-)
+out_of_reach = open_bug("it takes running each query twice")
 
 
 def holding_a_product() -> list:
@@ -53,11 +52,12 @@ def test_no_answer_leaves_with_a_bit_flipped_inside_its_inference(nodes):
             wait_until(lambda before=before: cpu_s(pid) > before + 0.02, "its inference")
             with frozen(pid):
                 flip(pid, held.tobytes(), bit=22)
-            assert answer.result() in (None, pytest.approx([-held] * 10))
+            final_check(answer.result() in (None, pytest.approx([-held] * 10)), answer.result())
 
 
 @out_of_reach
 def test_nor_does_one_leave_a_server_that_is_wrong_on_rare_inputs_alone(nodes):
     right = run(deploy(nodes, ARC_TANGENT) / "model.onnx", BLACK + 7)["scores"][0]
     server_on(nodes, WRONG_ON_SEVEN).ready()
-    assert scores(nodes.frontend(), BLACK + 7) in (None, pytest.approx(right, abs=1e-4))
+    answer = scores(nodes.frontend(), BLACK + 7)
+    final_check(answer in (None, pytest.approx(right, abs=1e-4)), answer)

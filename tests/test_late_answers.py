@@ -21,6 +21,7 @@ from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from bare_grpc import INFERENCE, UNKNOWN_FRAME, BareGrpc, infer_message, pour
 from clients import connect, is_out_of_time, json_request, post_head, read_response
 from fleets import PATIENCE_S, ROOT, frozen, wait_until
+from freezing import hold_up_answers
 from monitoring import metric
 from open_bugs import final_check, open_bug
 from proxies import running_proxy
@@ -318,14 +319,7 @@ def test_requests_in_chunks_can_be_pipelined(fleet, images):
 def test_an_answer_that_waited_behind_another_in_a_stream_is_refused(nodes, images, door_to):  # noqa: F811
     first, fleet = start(nodes)
     with stream(door_to(fleet)) as (send, receive):
-        with frozen(first.process.pid):
-            send(images[:1])
-            time.sleep(0.2)
-            nodes.server().ready()
-            time.sleep(1)
-            for _ in range(4):
-                send(images[:1], timeout=500_000)
-            time.sleep(1.5)
+        hold_up_answers(nodes, first, fleet, send, images)
         receive()
         assert all(receive()[1] for _ in range(4))
 
@@ -333,14 +327,7 @@ def test_an_answer_that_waited_behind_another_in_a_stream_is_refused(nodes, imag
 def test_an_answer_that_is_refused_as_it_leaves_is_not_counted_as_answered(nodes, images):
     first, fleet = start(nodes)
     with stream(fleet) as (send, receive):
-        with frozen(first.process.pid):
-            send(images[:1])
-            time.sleep(0.2)
-            nodes.server().ready()
-            time.sleep(1)
-            for row in range(1, 5):
-                send(images[row : row + 1], timeout=500_000)
-            time.sleep(1.5)
+        hold_up_answers(nodes, first, fleet, send, images)
         answers = sum(receive()[1] is None for _ in range(5))
     assert metric(fleet.http, "tailcut_queries_total", kind="exact") == answers
 
@@ -349,14 +336,7 @@ def test_a_proxy_counts_the_answers_that_it_refuses_as_late(nodes, images):
     first, fleet = start(nodes)
     with running_proxy([fleet.http]) as proxy:
         with stream(proxy) as (send, receive):
-            with frozen(first.process.pid):
-                send(images[:1])
-                time.sleep(0.2)
-                nodes.server().ready()
-                time.sleep(1)
-                for row in range(1, 5):
-                    send(images[row : row + 1], timeout=500_000)
-                time.sleep(1.5)
+            hold_up_answers(nodes, first, fleet, send, images)
             refused = sum(receive()[1] is not None for _ in range(5))
         passed_on = metric(fleet.http, "tailcut_queries_total", kind="refused")
         counted = metric(proxy.http, "tailcut_proxy_refusals_total")

@@ -25,6 +25,7 @@ from clients import (
 )
 from fleets import frozen, wait_until
 from freezing import SLOW_MODEL, while_freezing
+from monitoring import metric, metrics_addresses
 
 
 def disturbed(fleet, transport, batch, oracle, **parameters):
@@ -39,10 +40,10 @@ def disturbed(fleet, transport, batch, oracle, **parameters):
 
 def test_a_frozen_server_costs_no_copy_of_a_new_input_its_answer(start_fleet, images):
     fleet = start_fleet(**SLOW_MODEL)
-    for turn, pid in enumerate(fleet.pids("servers")):
+    for turn in range(len(fleet.pids("servers"))):
         ask = partial(request, fleet, INFER, json_request(images[[turn] * 4]))
         # A new input is held to three servers, so its four copies have three jobs.
-        assert while_freezing(fleet, ask, rows=3, among=[pid])[0] == 200
+        assert while_freezing(fleet, ask, rows=3, spared=turn)[0] == 200
 
 
 @pytest.mark.parametrize("transport", TRANSPORTS)
@@ -160,6 +161,10 @@ def test_the_deadline_counts_from_the_head(fleet, images):
 def test_a_stopping_frontend_finishes_what_it_accepted(start_fleet, images, oracle):
     fleet, batch = start_fleet(median_ms=3000, policy="plain"), images[:1]
     body = json.dumps(json_request(batch)).encode()
+    servers = metrics_addresses(fleet, "server")
+
+    def has_begun(server: str) -> float:
+        return metric(server, "tailcut_server_inferences_total")
 
     def refuses_connections():
         try:
@@ -176,7 +181,7 @@ def test_a_stopping_frontend_finishes_what_it_accepted(start_fleet, images, orac
         over_grpc = pool.submit(triton.infer, batch)
         connection.sendall(post_head(len(body), "Expect: 100-continue"))
         assert b"100 Continue" in connection.recv(1024)
-        time.sleep(1)
+        wait_until(lambda: any(map(has_begun, servers)), "the call's job")
 
         os.kill(fleet.pids("frontends")[0], signal.SIGTERM)
         wait_until(refuses_connections, "the frontend to stop accepting")
