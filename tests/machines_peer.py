@@ -43,7 +43,8 @@ def frontend(address, server_address):
                 assert peer.recv(len(data), socket.MSG_WAITALL) == data
                 return 1e3 * (time.monotonic() - start)
 
-            found = {"round_trip_ms": min(echo_ms(b"?") for _ in range(10))}
+            trips = [echo_ms(b"?") for _ in range(10)]
+            found = {"round_trip_ms": min(trips), "mean_round_trip_ms": sum(trips) / len(trips)}
             found["mbit"] = FILE_BYTES * 8e-3 / echo_ms(os.urandom(FILE_BYTES))
             info = peer.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 128)
             found["retransmits"] = struct.unpack_from("I", info, TOTAL_RETRANSMITS_AT)[0]

@@ -53,6 +53,12 @@ def test_a_link_delays_and_caps_and_a_neighbour_slows_a_real_model(tmp_path):
     assert found["lost"] == 0
 
 
+def test_jitter_adds_to_a_links_delay(tmp_path):
+    found = measured(tmp_path, "", "network.round_trip_ms=4", "network.jitter_ms=10")
+    # The mean is 24 ms, and under 7 in one run of a billion.
+    assert found["round_trip_ms"] >= 4 and found["mean_round_trip_ms"] > 7
+
+
 def test_tcp_sends_lost_packets_again_and_the_bytes_arrive_whole(tmp_path):
     found = measured(tmp_path, '{ kind = "link", target = "frontend", at_s = 0, loss = 0.03 }')
     assert 0.01 < found["lost"] < 0.06

@@ -1,5 +1,6 @@
 """A canary goes for crashing backends, and stays through an outage that it did not cause."""
 
+import time
 from contextlib import contextmanager, suppress
 from itertools import count, cycle, takewhile
 from threading import Event
@@ -9,7 +10,7 @@ import numpy as np
 from backends.stand_in import StandIn, Status
 from clients import INFER, json_request, request
 from fleets import wait_until
-from open_bugs import final_check
+from open_bugs import final_check, open_bug
 from test_backend_loads import uploading_server
 from test_backend_outages import canary_behind
 from test_backends import answered_by
@@ -74,7 +75,8 @@ def test_a_canary_is_not_promoted_though_the_backends_that_it_crashed_are_back(n
     wait_until(lambda: "backends crashed or hung" in nodes.run("status").stdout, "the reason")
 
 
-def test_a_canary_that_has_crashed_its_backend_is_not_promoted_on_the_cpus_answers(nodes, images):
+@contextmanager
+def held_canary_with_a_dead_backend(nodes, images):
     class Fatal:
         def __init__(self, session):
             self.session = session
@@ -92,10 +94,23 @@ def test_a_canary_that_has_crashed_its_backend_is_not_promoted_on_the_cpus_answe
     with repeating(lambda: reason(fleet, next(rows), timeout=500_000)):
         wait_until(lambda: "paused, to see" in nodes.run("status").stdout, "a pause")
         wait_until(lambda: "servers 0/1" in nodes.run("status").stdout, "the server's report")
+        yield fleet
+
+
+def test_a_canary_that_has_crashed_its_backend_is_not_promoted_on_the_cpus_answers(nodes, images):
+    with held_canary_with_a_dead_backend(nodes, images) as fleet:
         assert {answer(fleet, image[None]) for image in images[100:200]} == {"1"}
         start = ["rollout", "start", "2", "--canary=0.5", "--hold-s=0", "--load-timeout-s=2"]
         assert "rolled back 2 -> 1" in nodes.run(*start, check=False).stderr
     assert request(fleet, INFER, json_request(images[100:101]))[1]["model_version"] == "1"
+
+
+@open_bug("its pause waits for the backends, which do not come back")
+def test_a_held_canary_that_has_crashed_its_backend_for_good_goes_by_itself(nodes, images):
+    with held_canary_with_a_dead_backend(nodes, images):
+        time.sleep(10)
+    status = nodes.run("status").stdout
+    final_check("rolled back 2 -> 1" in status, status)
 
 
 @contextmanager
