@@ -2,13 +2,18 @@
 
 import json
 
+import numpy as np
 import pytest
 
 import processors
+from direct import run_directly
 from fleets import TAILCUT, wait_until
 from nodes import ANY_PORT
-from test_known_answers import on
+from open_bugs import final_check, open_bug
+from test_kernels import Network
+from test_known_answers import on, scores
 from test_mixed_processors import another_release, one_answer, steep_in_the_dark
+from test_optimised_once import FLAGS, only_answer
 from test_upgrade import RELEASE_0_6
 from wrong_servers import start, status, stop
 
@@ -119,3 +124,64 @@ def test_a_precedent_of_release_0_6_holds_for_this_one(nodes, images, model):
     before = one_answer(frontend, [old], images // 32)
     stop(old)
     assert one_answer(frontend, [start(nodes, "m")], images // 32) == before
+
+
+def shared_among_threads(path):
+    """Threads add its convolution's products in another order, and no probe reaches that."""
+    net = Network(9, 9)
+    gated = net.add("Relu", net.add("Sub", "image", np.float32(2.5)))
+    wide = net.conv_by(gated, net.weights(130, 3, 1, 1), np.zeros(130, "f"), 1, 1)
+    x = net.conv_by(wide, net.weights(30, 130, 3, 3), np.zeros(30, "f"), 1, 1, pads=[0] * 4)
+    return net.save(path, net.add("ReduceMax", x, axes=[2, 3]))
+
+
+def test_all_servers_of_a_version_use_the_same_number_of_threads(nodes):
+    images = np.float32(np.random.default_rng(0).uniform(0, 6, [5, 3, 9, 9]))
+    first, frontend = start(nodes, "one"), nodes.frontend()
+    nodes.run("deploy", path := shared_among_threads(nodes.folder / "net.onnx"), *FLAGS)
+    second = start(nodes, "two", None, "--inference-threads=2")
+    answer = only_answer(frontend, [first, second], images)
+    assert np.array_equal(answer, run_directly(path, images))
+    assert "as with `--inference-threads 1`" in second.log.read_text()
+
+    stop(first)
+    nodes.run("record-answers", "net")
+    wait_until(lambda: second.log.read_text().count("loaded version") == 2, "a second load")
+    wait_until(lambda: "inference-threads" not in str(status(nodes)["warnings"]), "its own threads")
+    only_answer(frontend, [second, third := start(nodes, "three")], images)
+    assert "as with `--inference-threads 2`" in third.log.read_text()
+
+
+@open_bug("a server that cannot read the store does not hear of new known answers")
+def test_a_server_that_is_cut_off_gives_no_scores_that_record_answers_replaced(
+    nodes, images, model
+):
+    on(nodes, processors.SSE)
+    nodes.run("deploy", model)
+    (link := nodes.folder / "link").symlink_to(nodes.folder / "store")
+    server, frontend = start(nodes, "m", TAILCUT_STORE=str(link)), nodes.frontend()
+    before = one_answer(frontend, [server], images // 32)
+    link.unlink()
+    link.touch()
+    nodes.run("record-answers", "fashion", "--compute-as=sse")
+    final_check(scores(frontend, images[:100] // 32) != before, "the old scores")
+
+
+@open_bug("a precedent that the store has lost is known only to the servers that follow it")
+def test_a_lost_precedent_changes_no_score(nodes, images, model):
+    older = on(nodes, processors.SSE)
+    nodes.run("deploy", model)
+    first, frontend = start(nodes, "older", **older), nodes.frontend()
+    before = one_answer(frontend, [first], images // 32)
+    stop(first)
+    precedent(nodes).unlink()
+    final_check(one_answer(frontend, [start(nodes, "newer")], images // 32) == before, "new scores")
+
+
+@open_bug("a version is tied to its libraries even if no server has them any more")
+def test_a_fleet_that_restarts_with_another_runtime_serves_again(nodes, model):
+    nodes.run("deploy", model)
+    stop(start(nodes, "m"))
+    log = nodes.start("server", f"--listen={ANY_PORT}", **another_release(nodes)).log.read_text
+    wait_until(lambda: "cannot load" in log() or "loaded version" in log(), "its load to end")
+    final_check("loaded version" in log(), log())

@@ -113,7 +113,10 @@ def test_a_sound_server_of_another_class_is_not_locked_out(nodes, images, is_int
     nodes.run("deploy", in_int8(nodes.folder / "fashion.onnx", images) if is_int8 else DEMO_BUNDLE)
     wait_until(lambda: status(nodes)[0] == len(servers), "every server to load it")
     members = "".join(it.read_text() for it in nodes.folder.glob("store/members/server-*"))
-    assert len(set(re.findall('"class":"(.*?)"', members))) == len(servers) - 1
+    kinds = [it.split(";")[0] for it in set(re.findall('"class":"(.*?)"', members))]
+    # Two of them differ only in their threads, and this machine may be one of plain AVX2 itself.
+    is_newer = any(it in "".join(kinds) for it in ["avx512", "vnni"])
+    assert (len(kinds), len(set(kinds))) == (3 + is_newer, 2 + is_newer)
 
 
 @pytest.mark.parametrize(

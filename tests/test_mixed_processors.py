@@ -59,7 +59,8 @@ def one_answer(frontend, servers, images) -> list:
 def net_scores(frontend, images) -> np.ndarray:
     """It waits, since a frontend hears of a server's versions only after it has a link."""
     ask = partial(request, frontend, "/v2/models/net/infer", json_request(images))
-    body = wait_until(lambda: (it := ask())[0] != 503 and it[1], "an answer")
+    body = wait_until(lambda: (it := ask())[0] not in (404, 503) and it[1], "an answer")
+    assert "outputs" in body, body
     return np.float32(body["outputs"][0]["data"]).reshape(len(images), -1)
 
 

@@ -9,8 +9,9 @@ from onnxruntime import quantization
 from onnxruntime.quantization import QuantFormat, QuantType
 
 import processors
-from direct import run_directly_on
+from direct import run_directly, run_directly_on
 from fleets import TAILCUT, wait_until
+from handmade import export
 from nodes import ANY_PORT
 from test_kernels import ON_KERNELS, Calibration, Network, mobile_in_int8, varied
 from test_known_answers import on
@@ -189,6 +190,31 @@ def test_a_server_gives_the_bits_of_the_file(nodes, build, kind):
     assert build is not fusable_head or ON_KERNELS in server.log.read_text()
     assert np.array_equal(only_answer(nodes.frontend(), [server], images), right)
     assert len(np.unique(right, axis=0)) == len(images)
+
+
+def in_fp16(path, batch):
+    weights = np.float16(np.random.default_rng(0).normal(0, 0.1, (3 * 32 * 32, 10)))
+    steps = [helper.make_node("Tanh", ["image"], ["bent"])]
+    steps += [helper.make_node("Flatten", ["bent"], ["row"])]
+    steps += [helper.make_node("MatMul", ["row", "weights"], ["scores"])]
+    ports = [("image", [batch, 3, 32, 32]), ("scores", [batch, 10])]
+    ports = [[helper.make_tensor_value_info(it, TensorProto.FLOAT16, sides)] for it, sides in ports]
+    constants = [onnx.numpy_helper.from_array(weights, "weights")]
+    path.write_bytes(export(helper.make_graph(steps, "net", *ports, constants), {}))
+    return path
+
+
+@pytest.mark.parametrize("batch", [1, "N"])
+def test_ports_in_fp16_round_as_the_files_do(nodes, batch):
+    nodes.run("deploy", path := in_fp16(nodes.folder / "net.onnx", batch), *FLAGS)
+    answer = only_answer(nodes.frontend(), [start(nodes, "m")], IMAGES)
+    assert np.array_equal(answer, run_directly(path, np.float16(IMAGES)))
+
+
+def test_a_file_in_fp16_that_0_6_deployed_can_be_deployed_again(nodes):
+    deploy = "deploy", in_fp16(nodes.folder / "net.onnx", "N"), *FLAGS
+    nodes.run(*deploy, program=RELEASE_0_6)
+    assert "does not round its FP16 ports" in nodes.run(*deploy).stderr
 
 
 def eight_bits(path):

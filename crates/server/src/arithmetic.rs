@@ -6,6 +6,7 @@
 //! recording that passed (journal 3040).
 
 use std::collections::HashMap;
+use std::num::NonZeroUsize;
 use std::sync::{Arc, Mutex};
 
 use anyhow::{Error, Result, anyhow, bail};
@@ -54,9 +55,10 @@ impl Arithmetic {
         }
         let method = method_of(&bundle);
         let bundle = bundle.with_method(method);
+        let device = self.device_for(&bundle);
+        let platform = device.platform()?;
         let mut recordings = Vec::<(Processor, KnownAnswers)>::new();
-        let known =
-            bundle.answers().filter(|it| it.are_binding && it.are_from(&bundle, &self.platform));
+        let known = bundle.answers().filter(|it| it.are_binding && it.are_from(&bundle, &platform));
         // Release 0.6's do not say whether our kernels could run it all.
         let known = known.filter(|it| !it.method().may_alter(&bundle));
         let known = known.filter(|it| it.plan.is_none() || allows_kernels());
@@ -65,11 +67,11 @@ impl Arithmetic {
             if let Some((_, own)) = recordings.iter().find(|it| it.0 == *processor) {
                 return Ok(own.clone());
             }
-            let own = record_answers(&bundle, (self.device, processor), &self.settings, priority)?;
+            let own = record_answers(&bundle, (device, processor), &self.settings, priority)?;
             recordings.push((processor.clone(), own.clone()));
             Ok(own)
         };
-        let mut native = Precedent::of_platform(&bundle, &self.platform);
+        let mut native = Precedent::of_platform(&bundle, &platform);
         native.method = method;
         let (bundle, precedent) = match self.settle(&bundle, record) {
             Ok((own, precedent)) => {
@@ -91,6 +93,14 @@ impl Arithmetic {
         };
         self.report(&bundle, precedent);
         Ok(bundle)
+    }
+
+    /// It has the threads of the version's other servers, unless our kernels run all of the model.
+    fn device_for(&self, bundle: &Bundle) -> Device {
+        let has_plan = bundle.answers().is_some_and(|it| it.plan.is_some());
+        let follows = self.settings.is_on_cores() && self.settings.tolerance.is_none() && !has_plan;
+        let threads = precedent_of(bundle).filter(|_| follows).and_then(|it| it.threads);
+        threads.map_or(self.device, |inference_threads| Device { inference_threads, ..self.device })
     }
 
     /// Our own answers, and the precedent that they follow or would set.
@@ -148,6 +158,14 @@ impl Arithmetic {
                             ours.libraries.unwrap_or_default(),
                             // The version that a rollback would need has the same libraries.
                             bundle.manifest().model
+                        )))
+                    }
+                    (_, Some(other)) if other.has_other_threads_than(&ours) => {
+                        anyhow!(Refusal(format!(
+                            "its other servers compute it with `--inference-threads {}`, and other threads \
+                             may add in another order\nhint: its reference here has one, so run {}",
+                            other.threads.map_or(0, usize::from),
+                            command(bundle)
                         )))
                     }
                     (Ok(()), Some(Precedent { processor: other, .. })) => {
@@ -228,6 +246,13 @@ impl Arithmetic {
                 own.processor()
             ));
         }
+        if let Some(threads) = threads_of(bundle).filter(|it| *it != self.device.inference_threads)
+        {
+            return Some(format!(
+                "is computed as with `--inference-threads {threads}`, so that all of its servers give \
+                 the same answers; once they all have the same flag, run {command}"
+            ));
+        }
         (!known.are_binding && known.check(bundle, own, Bound::Exact).is_err()).then(|| {
             format!(
                 "is held only roughly to the known answers of an earlier release; run {command}"
@@ -261,6 +286,11 @@ pub fn keeps_precedent(loaded: &Bundle, new: &Bundle) -> bool {
 pub fn outputs_to_confirm(loaded: &Bundle) -> Option<Summary> {
     let summary = || loaded.own_answers().map(|it| Summary::of(loaded, it)).unwrap_or_default();
     (loaded.answers().is_none() && loaded.precedent().is_some()).then(summary)
+}
+
+/// Those that this server's own answers were computed with, however many it was given.
+pub fn threads_of(loaded: &Bundle) -> Option<NonZeroUsize> {
+    Precedent::of(loaded, loaded.own_answers()?).threads
 }
 
 fn computed_as(loaded: &Bundle) -> Precedent {

@@ -14,7 +14,7 @@ use tailcut_wire::{Links, prepare_socket};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{oneshot, watch};
 
-use crate::arithmetic::Arithmetic;
+use crate::arithmetic::{Arithmetic, threads_of};
 use crate::backend::Backend;
 use crate::driver::Driver;
 use crate::embedded::Embedded;
@@ -91,8 +91,10 @@ impl Handle {
         let (engine, embedded): (Arc<dyn Engine>, _) = match (&self.backend, &reference) {
             (Some(backend), Some(_)) => (Arc::new(backend.load(bundle, known, is_wanted)?), None),
             _ => {
-                let settings =
-                    if reference.is_some() { settings.clone() } else { settings.on_cpu().into() };
+                let settings = match &reference {
+                    Some(_) => settings.clone(),
+                    None => settings.on_cpu(threads_of(bundle)).into(),
+                };
                 let mailbox = self.mailbox.clone();
                 let wake = Arc::new(move || mailbox.wake());
                 let embedded = Arc::new(Embedded::load(bundle, settings, &known, priority, wake)?);

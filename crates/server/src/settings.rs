@@ -153,8 +153,12 @@ impl Settings {
         self.device.execution_provider == Provider::Cpu && self.backend.backend.is_none()
     }
 
-    pub(crate) fn on_cpu(&self) -> Self {
-        Self { device: Device { execution_provider: Provider::Cpu, ..self.device }, ..self.clone() }
+    pub(crate) fn on_cpu(&self, threads: Option<std::num::NonZeroUsize>) -> Self {
+        let inference_threads = threads.unwrap_or(self.device.inference_threads);
+        Self {
+            device: Device { execution_provider: Provider::Cpu, inference_threads },
+            ..self.clone()
+        }
     }
 
     pub fn lanes(&self) -> u16 {

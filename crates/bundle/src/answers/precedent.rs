@@ -1,6 +1,7 @@
 //! The code that all the servers of a version compute it with (journal 4150).
 
 use std::collections::BTreeMap;
+use std::num::NonZeroUsize;
 
 use serde::{Deserialize, Serialize};
 use tailcut_core::Role;
@@ -13,6 +14,8 @@ pub struct Precedent {
     pub processor: Processor,
     /// The releases of ONNX Runtime and the C library, in words. Release 0.6 did not store them.
     pub libraries: Option<String>,
+    /// In each inference. More than one may add in another order. Release 0.6 did not store them.
+    pub threads: Option<NonZeroUsize>,
     /// See [`KnownAnswers::plan`]. Release 0.6 has another meaning for a `plan`.
     #[serde(rename = "kernels")]
     plan: Option<u64>,
@@ -22,6 +25,12 @@ pub struct Precedent {
     /// The store does not hold it yet, so no query may be answered by it.
     #[serde(skip)]
     pub is_proposal: bool,
+}
+
+/// Only the CPU's count. Any other device is held to the CPU's outputs on one thread.
+fn threads(platform: &str) -> NonZeroUsize {
+    let count = platform.split("; ").find_map(|it| it.strip_prefix("Cpu x")?.parse().ok());
+    count.unwrap_or(NonZeroUsize::MIN)
 }
 
 fn of_release_0_6() -> Method {
@@ -43,6 +52,7 @@ impl Precedent {
         Self {
             processor: Processor::of(platform),
             libraries: Some(Vec::from_iter(platform.split("; ").filter(decides)).join("; ")),
+            threads: Some(threads(platform)),
             plan: None,
             method: Method::default(),
             is_proposal: false,
@@ -76,6 +86,11 @@ impl Precedent {
         Self {
             processor: Processor::of(own).shared_with(&others),
             libraries: of_0_6.map_or(commonest, libraries),
+            // Any server can do with one, even one with a backend.
+            threads: servers
+                .iter()
+                .map(|it| threads(it))
+                .reduce(|a, b| if a == b { a } else { NonZeroUsize::MIN }),
             plan: None,
             method,
             is_proposal: true,
@@ -85,8 +100,14 @@ impl Precedent {
     /// Whether a server that computes as `own` runs the same code on the model: the same runtime with
     /// the same instructions, or our own kernels from the same plan.
     pub fn allows(&self, own: &Self) -> bool {
-        self.processor == own.processor && !self.has_other_libraries_than(own)
+        self.processor == own.processor
+            && !self.has_other_libraries_than(own)
+            && !self.has_other_threads_than(own)
             || self.plan.is_some() && self.plan == own.plan
+    }
+
+    pub fn has_other_threads_than(&self, own: &Self) -> bool {
+        self.threads.is_some() && self.threads != own.threads
     }
 
     pub fn has_other_libraries_than(&self, own: &Self) -> bool {

@@ -35,7 +35,7 @@ pub struct KnownAnswers {
     /// that has these as its own answers.
     #[prost(fixed64, optional, tag = 10)]
     pub plan: Option<u64>,
-    /// They were computed with the libraries of one of those servers.
+    /// They were computed with the libraries and the threads that some of those servers have.
     #[prost(bool, tag = 11)]
     pub have_their_libraries: bool,
     /// Neither is set by release 0.6. See [`Self::method`].

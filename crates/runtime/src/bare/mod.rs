@@ -22,6 +22,7 @@ use tailcut_bundle::{Bundle, Form, MANIFEST_FILE, MODEL_FILE, Manifest};
 use tailcut_bundle::{MAX_INPUT_BYTES, onnx, sha256, weights};
 
 use self::input::Port;
+use self::ports::Rounding;
 use self::source::Source;
 use crate::library;
 use crate::{Device, Runtime};
@@ -140,9 +141,23 @@ fn write(
 ) -> Result<(Bundle, Vec<String>)> {
     let path = &source.file;
     let write = || {
-        let (model, mut notes) =
-            read_model(path, args.outputs.output.as_deref(), args.outputs.form)?;
-        let manifest = describe(source, &model, args, stored, &mut notes)?;
+        let read = |it| read_rounding(path, args.outputs.output.as_deref(), args.outputs.form, it);
+        let ((mut model, mut notes), mut found) = (read(Rounding::Kept)?, Stored::default());
+        let stored = |it: &_| stored(it).inspect(|it| found.clone_from(it));
+        let mut manifest = describe(source, &model, args, stored, &mut notes)?;
+        let is_stored = |it: &Manifest| found.0 == Some(sha256(&to_json(it)).to_string());
+        if found.0.is_some() && !is_stored(&manifest) {
+            let (older, mut said) = read(Rounding::Lost)?;
+            let earlier = describe(source, &older, args, |_| Ok(found.clone()), &mut said)?;
+            if is_stored(&earlier) {
+                said.push(format!(
+                    "version {} is stored already, and does not round its FP16 ports as the file \
+                     does; for that, pass a new `--version`",
+                    earlier.version
+                ));
+                (model, manifest, notes) = (older, earlier, said);
+            }
+        }
         manifest.check().map_err(|problem| anyhow!(problem))?;
         fs::write(out.join(MODEL_FILE), model)?;
         fs::write(out.join(MANIFEST_FILE), to_json(&manifest))?;
@@ -161,12 +176,21 @@ fn read_model(
     output: Option<&str>,
     form: Option<FormFlag>,
 ) -> Result<(Vec<u8>, Vec<String>)> {
+    read_rounding(path, output, form, Rounding::Kept)
+}
+
+fn read_rounding(
+    path: &Path,
+    output: Option<&str>,
+    form: Option<FormFlag>,
+    rounding: Rounding,
+) -> Result<(Vec<u8>, Vec<String>)> {
     let (model, files) = weights::as_one_file(fs::read(path)?, path).context(NOT_ONNX)?;
     let mut notes = Vec::new();
     if !files.is_empty() {
         notes.push(format!("took in the weights in {:?}", Vec::from_iter(files)));
     }
-    let adapted = ports::adapt(&model, output, form, &mut notes).context(NOT_ONNX)?;
+    let adapted = ports::adapt(&model, output, form, rounding, &mut notes).context(NOT_ONNX)?;
     Ok((adapted.unwrap_or(model), notes))
 }
 

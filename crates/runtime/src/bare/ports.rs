@@ -12,18 +12,30 @@ use tailcut_bundle::protobuf::{Field, MOST_DEPTH, fields, put};
 
 use super::FormFlag;
 
+/// What becomes of an FP16 port's rounding. ONNX Runtime computes in FP32, and drops a cast that meets its own.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Rounding {
+    Kept,
+    /// As by release 0.6 and those before it.
+    Lost,
+}
+
 /// `None` if the model needs no change. `output` and `form` are the flags.
 pub fn adapt(
     model: &[u8],
     output: Option<&str>,
     form: Option<FormFlag>,
+    rounding: Rounding,
     notes: &mut Vec<String>,
 ) -> Result<Option<Vec<u8>>> {
     let graph = onnx::Model::decode(model)?.graph.context("it has no graph")?;
     let is_weight = |port: &Port| graph.initializers.iter().any(|it| it.name == port.name);
     let (mut changed, mut first, mut last) = (Vec::new(), Vec::new(), Vec::new());
     for port in graph.inputs.iter().filter(|it| it.element() == FLOAT16 && !is_weight(it)) {
-        first.push(cast(&port.name, &inner(&port.name), FLOAT16));
+        first.extend(match rounding {
+            Rounding::Kept => rounded(&port.name, &inner(&port.name)).into(),
+            Rounding::Lost => vec![cast(&port.name, &inner(&port.name), FLOAT16)],
+        });
         notes.push(format!("`{}` is FP16, and clients will send it as FP32", port.name));
         changed.push(port);
     }
@@ -37,7 +49,12 @@ pub fn adapt(
             }
             None => cast(&inner(&port.name), &floats, FLOAT),
         };
-        last.extend([to_floats, node("Flatten", &floats, &port.name)]);
+        last.extend(if rounding == Rounding::Kept && port.element() == FLOAT16 {
+            let halves = format!("{}.fp16", inner(&port.name));
+            [node("Flatten", &inner(&port.name), &halves), cast(&halves, &port.name, FLOAT)]
+        } else {
+            [to_floats, node("Flatten", &floats, &port.name)]
+        });
         notes.push(format!("clients will get `{}` as FP32 [N, classes]", port.name));
         changed.push(port);
     }
@@ -129,6 +146,14 @@ fn inner(name: &str) -> String {
 fn node(operator: &str, from: &str, to: &str) -> Node {
     let (inputs, outputs) = (vec![from.into()], vec![to.into()]);
     Node { inputs, outputs, operator: operator.into(), ..Node::default() }
+}
+
+/// To FP16, through a reshaping that changes nothing, but which the runtime does in FP16.
+fn rounded(from: &str, to: &str) -> [Node; 3] {
+    let [halves, shape] = ["fp16", "shape"].map(|it| format!("{to}.{it}"));
+    let mut reshape = node("Reshape", &halves, to);
+    reshape.inputs.push(shape.clone());
+    [cast(from, &halves, FLOAT16), node("Shape", from, &shape), reshape]
 }
 
 fn cast(from: &str, to: &str, element: i32) -> Node {

@@ -156,7 +156,8 @@ impl Recorder {
         let fleet = processors().find(|it| it.covers(&recorded.processor));
         answers.have_their_processor =
             fleet.is_some_and(|it| it.shared_with(processors()) == recorded.processor);
-        answers.have_their_libraries = servers.iter().any(|it| it.libraries == recorded.libraries);
+        answers.have_their_libraries = servers.iter().any(|it| it.libraries == recorded.libraries)
+            && (answers.plan.is_some() || servers.iter().any(|it| it.threads == recorded.threads));
         if answers.plan.is_none() && servers.iter().any(|it| *it != servers[0]) {
             let note = "its servers differ in processors or libraries, and all must compute it alike; \
                 `tailcut status` names any that is slower for that, or cannot";
