@@ -21,6 +21,14 @@ Only the last was built. The rest were dropped on these counts.
 
 Each node told all of its peers every 200 ms. With 200 frontends on 12 servers that is 24,000 messages a second, and those servers shared one core. The frontend that we watched was cheap, but 102 of its 378 sound queries were refused. So a frontend now tells the 2 peers that are furthest behind, and a server 16. That is at most 2,960 messages a second in the same fleet.
 
+That did not end the refusals: 136 of 383 in the next run. Servers of 0.6, which pass nothing on, refused 53 of 287 in the same fleet, at 0.81 of their core against 0.90. So the failing queries themselves nearly fill that core. The machine was crowded, and we could not measure this cost more closely. Each input still crosses every link once each way, which is 12 times more than such a fleet needs.
+
+| 200 frontends, 400 failing inputs a second, one run each on seven cores | Before | After |
+|---|--:|--:|
+| A frontend that gets none, as a share of its core (0.03 with sound inputs) | 0.21 | 0.03 |
+| What etcd sends, MB/s | 36 | 0.8 |
+| etcd's size after two minutes, of a quota of 21 MB | full, in the test that found it | 4.2 MB |
+
 Nodes forget old inputs, so under a flood one could come back as news for ever. Each therefore counts its hops.
 
 ## What stays in the store

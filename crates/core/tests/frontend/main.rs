@@ -12,6 +12,7 @@ mod event_cost;
 mod evidence;
 mod gray;
 mod harness;
+mod idle_checks;
 mod long_events;
 mod lost_backends;
 mod machines;

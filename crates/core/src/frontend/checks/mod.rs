@@ -1,6 +1,7 @@
 //! Jobs that no client waits for, which show whether servers and reconstructions are right.
 
 mod case;
+mod idle;
 mod pending;
 mod rechecks;
 mod reconstructions;
@@ -58,7 +59,7 @@ impl<C: Code> Checks<C> {
         now: Time,
     ) {
         self.reconstructions.job_ended(cx, flight, None, now);
-        self.spot.skip(flight.job, is_lost);
+        self.spot.skip(flight, is_lost);
         self.rechecks.job_dropped(cx, flight.job, is_lost, now);
     }
 

@@ -12,6 +12,7 @@ use rand_pcg::Pcg32;
 use rustc_hash::FxHashMap;
 
 use super::case::Case;
+use super::idle::IdleChecks;
 use crate::frontend::api::Finding;
 use crate::frontend::context::Context;
 use crate::frontend::servers::{Flight, Witness};
@@ -35,6 +36,7 @@ pub struct SpotChecks<C: Code> {
     /// By the job that will give the second output.
     pending: FxHashMap<JobId, Case<C>>,
     turns: FxHashMap<Digest, Turn<C>>,
+    idle: IdleChecks,
     rng: Pcg32,
     pub checks: Checks,
 }
@@ -69,7 +71,13 @@ fn priority<C: Code, T>(
 impl<C: Code> SpotChecks<C> {
     pub fn new(seed: u64) -> Self {
         let (pending, turns, checks) = Default::default();
-        Self { pending, turns, rng: Pcg32::seed_from_u64(!seed), checks }
+        Self {
+            pending,
+            turns,
+            idle: IdleChecks::new(seed.rotate_left(32)),
+            rng: Pcg32::seed_from_u64(!seed),
+            checks,
+        }
     }
 
     /// Counts a job that `first` has answered, and now and then has another server run it again.
@@ -95,6 +103,9 @@ impl<C: Code> SpotChecks<C> {
         {
             (case, true)
         } else {
+            if let Some((case, link)) = self.idle.offer(cx, (bundle, first.server), case, now) {
+                self.ask(cx, case, (link, Priority::BACKGROUND), now);
+            }
             return;
         };
         let first = if is_repeat { case.first() } else { first };
@@ -164,8 +175,9 @@ impl<C: Code> SpotChecks<C> {
     }
 
     /// Takes any job that gave no output. If it `is_lost`, its input may be to blame.
-    pub(super) fn skip(&mut self, job: JobId, is_lost: bool) {
-        let Some(mut case) = self.pending.remove(&job) else { return };
+    pub(super) fn skip(&mut self, flight: &Flight, is_lost: bool) {
+        let is_owed = |_: &Case<C>| flight.priority != Priority::BACKGROUND;
+        let Some(mut case) = self.pending.remove(&flight.job).filter(is_owed) else { return };
         let Some(turn) = self.turns.get_mut(&case.code.digest()) else { return };
         if !is_lost && turn.dropped.len() < MOST_DROPPED && case.asked.len() < MOST_REPEATS {
             case.input = case.code.detach(&case.input);

@@ -4,7 +4,7 @@ use rand::Rng;
 use rustc_hash::FxHashSet;
 
 use super::fences::{Culprit, Fences};
-use super::link::{Link, State};
+use super::link::{Health, Link, State};
 use super::{Machines, ServerInfo, Servers};
 use crate::numerics::Numerics;
 use crate::point::ServerId;
@@ -158,6 +158,24 @@ impl Servers {
                 && !self.excluded.contains(&it.culprit(bundle))
         };
         self.links.iter().filter(move |it| it.is_up() && (it.serves(bundle) || is_avoided(it)))
+    }
+
+    /// Draws another server of our zone that has no job at all, and would stop ours for any query. It
+    /// is on another machine than the `first`, if it can be.
+    pub fn idle_peer(&self, bundle: Digest, first: ServerId, rng: &mut impl Rng) -> Option<LinkId> {
+        let is_idle = |it: &&Link| {
+            it.is_on_cores()
+                && it.flights().is_empty()
+                && it.free_lanes() == usize::from(it.lanes)
+                && it.would_stop().is_none()
+        };
+        let is_peer = |it: &&Link| {
+            it.server_id != first && it.remote.is_none() && it.health() == Health::Healthy
+        };
+        let is_neighbour = |it: &Link| self.are_on_one_machine([first, it.server_id].into_iter());
+        let peers =
+            self.links.iter().filter(|it| it.serves(bundle)).filter(is_peer).filter(is_idle);
+        Some(peers.min_by_key(|it| (is_neighbour(it), rng.random::<u32>()))?.id)
     }
 
     /// Draws one of the [voters](Self::voters) that is not silent, among those whose `turn` is lowest,
