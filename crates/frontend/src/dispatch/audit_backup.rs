@@ -5,7 +5,8 @@
 
 use std::ffi::OsString;
 use std::fs::{self, File};
-use std::io::{self, Read, Write};
+use std::io::{self, Read, Seek, Write};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::rc::{Rc, Weak};
 use std::time::{Duration, Instant};
@@ -22,7 +23,22 @@ pub struct Backup {
 }
 
 /// A file of lines. It is locked while it is held, and deleted with its last clone.
-pub type Segment = Rc<NamedTempFile>;
+type Segment = Rc<NamedTempFile>;
+
+/// Where one line is.
+pub struct Saved {
+    segment: Segment,
+    end: u64,
+    length: usize,
+}
+
+impl Saved {
+    pub fn read(&self) -> io::Result<String> {
+        let mut line = vec![0; self.length];
+        self.segment.as_file().read_exact_at(&mut line, self.end - self.length as u64)?;
+        String::from_utf8(line).map_err(io::Error::other)
+    }
+}
 
 impl Backup {
     /// A log may be the only file in its folder that we may write, as in `/var/log`.
@@ -41,7 +57,7 @@ impl Backup {
     }
 
     /// For a `line` that is at `offset` in the log.
-    pub fn add(&mut self, offset: u64, line: &str) -> io::Result<Segment> {
+    pub fn add(&mut self, offset: u64, line: &str) -> io::Result<Saved> {
         // After a failure, which may leave part of a line, a new file is begun.
         let segment = match std::mem::take(&mut self.segment).upgrade() {
             Some(segment) if self.begun.elapsed() < SEGMENT => segment,
@@ -55,17 +71,22 @@ impl Backup {
         };
         segment.as_file().write_all(format!("{offset} {line}").as_bytes())?;
         self.segment = Rc::downgrade(&segment);
-        Ok(segment)
+        Ok(Saved { end: segment.as_file().stream_position()?, length: line.len(), segment })
     }
 
     /// The lines, with their offsets, that frontends which have ended wrote to this log.
-    pub fn take_over(&self) -> Vec<(u64, String, Segment)> {
+    pub fn take_over(&self) -> Vec<(u64, Saved)> {
         let mut lines = Vec::new();
         let files = fs::read_dir(&self.folder).into_iter().flatten().flatten();
         for (text, segment) in files.filter_map(|it| abandoned(it.path())) {
+            let mut end = 0;
             lines.extend(text.split_inclusive('\n').filter_map(|line| {
+                end += line.len() as u64;
                 let (offset, line) = line.split_once(' ').filter(|_| line.ends_with('\n'))?;
-                Some((offset.parse().ok()?, line.into(), segment.clone()))
+                Some((
+                    offset.parse().ok()?,
+                    Saved { segment: segment.clone(), end, length: line.len() },
+                ))
             }));
         }
         lines

@@ -10,11 +10,12 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use rustix::fs::{OFlags, fcntl_setfl};
 
-use super::audit_backup::{Backup, Segment};
+use super::audit_backup::{Backup, Saved};
 
 /// `copytruncate` drops what is written between its two steps, so lines are kept for this long.
 const KEPT_FOR: Duration = Duration::from_secs(60);
-const MOST_KEPT: usize = 32_768;
+/// Of lines that have no backup.
+const MOST_IN_MEMORY: usize = 32_768;
 
 /// Whichever file is at `path`.
 pub struct Log {
@@ -30,16 +31,29 @@ pub struct Log {
 }
 
 struct Recent {
-    text: String,
+    text: Text,
     offset: u64,
     written: Instant,
-    _backup: Option<Segment>,
+}
+
+enum Text {
+    Saved(Saved),
+    InMemory(String),
 }
 
 impl Recent {
+    fn text(&self) -> io::Result<String> {
+        match &self.text {
+            Text::Saved(saved) => saved.read(),
+            Text::InMemory(text) => Ok(text.clone()),
+        }
+    }
+
     fn is_in(&self, file: &File) -> bool {
-        let mut found = vec![0; self.text.len()];
-        file.read_exact_at(&mut found, self.offset).is_ok() && found == self.text.as_bytes()
+        self.text().is_ok_and(|text| {
+            let mut found = vec![0; text.len()];
+            file.read_exact_at(&mut found, self.offset).is_ok() && found == text.as_bytes()
+        })
     }
 }
 
@@ -88,8 +102,13 @@ impl Log {
             self.find_dropped();
         }
         while self.recent.pop_front_if(|it| looked - it.written > KEPT_FOR).is_some() {}
-        while let Some(Recent { text, written, .. }) = self.dropped.front() {
-            self.write(&text.clone(), *written)?;
+        while let Some(line) = self.dropped.front() {
+            match line.text() {
+                Ok(text) => _ = self.write(&text, line.written)?,
+                Err(error) => {
+                    tracing::error!("the audit log has lost a line, and so has its backup: {error}")
+                }
+            }
             self.dropped.pop_front();
         }
         Ok(())
@@ -99,8 +118,7 @@ impl Log {
     fn find_dropped(&mut self) {
         let (Ok(file), copies) = (read(&self.path), self.copies()) else { return };
         let (left, written) = (self.backup.iter().flat_map(Backup::take_over), Instant::now());
-        let left =
-            left.map(|(offset, text, it)| Recent { text, offset, written, _backup: Some(it) });
+        let left = left.map(|(offset, it)| Recent { text: Text::Saved(it), offset, written });
         for line in std::mem::take(&mut self.recent).into_iter().chain(left) {
             if line.is_in(&file) {
                 self.recent.push_back(line);
@@ -144,9 +162,12 @@ impl Log {
             return Ok(true);
         };
         let backup = self.backup.as_mut().map(|it| it.add(offset, line)).transpose();
-        let (is_safe, _backup) = (backup.is_ok(), backup.unwrap_or_default());
-        self.recent.push_back(Recent { text: line.into(), offset, written, _backup });
-        self.recent.drain(..self.recent.len().saturating_sub(MOST_KEPT));
+        let is_safe = backup.is_ok();
+        let text = backup.ok().flatten().map_or_else(|| Text::InMemory(line.into()), Text::Saved);
+        if matches!(text, Text::InMemory(_)) && self.recent.len() >= MOST_IN_MEMORY {
+            self.recent.pop_front_if(|it| matches!(it.text, Text::InMemory(_)));
+        }
+        self.recent.push_back(Recent { text, offset, written });
         Ok(is_safe)
     }
 
@@ -204,4 +225,36 @@ fn backup_of(path: &Path, file: &File, cache: &Path) -> Option<Backup> {
 /// It does not wait, even for a pipe.
 fn read(path: &Path) -> io::Result<File> {
     File::options().read(true).custom_flags(OFlags::NONBLOCK.bits().cast_signed()).open(path)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How many lines are left of so many, which were written `ago` between the steps of `copytruncate`.
+    fn left_of(lines: usize, ago: Duration) -> usize {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("audit.jsonl");
+        let mut log = Log::new(path.clone(), open(&path, false).unwrap(), folder.path().into());
+        fs::copy(&path, path.with_extension("1")).unwrap();
+        for line in 0..lines {
+            log.write(&format!("{line}\n"), Instant::now()).unwrap();
+        }
+        log.recent.iter_mut().for_each(|it| it.written = Instant::now() - ago);
+        log.restore().unwrap();
+        File::create(&path).unwrap();
+        log.restore().unwrap();
+        fs::read_to_string(&path).unwrap().lines().count()
+    }
+
+    #[test]
+    fn a_rotation_drops_no_line_however_many_come_meanwhile() {
+        assert_eq!(left_of(MOST_IN_MEMORY + 1, Duration::ZERO), MOST_IN_MEMORY + 1);
+    }
+
+    #[test]
+    #[should_panic(expected = "it was dropped")]
+    fn known_issue_a_rotation_drops_no_line_however_long_it_takes() {
+        assert_eq!(left_of(1, 2 * KEPT_FOR), 1, "it was dropped");
+    }
 }
