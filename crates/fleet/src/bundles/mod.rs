@@ -6,5 +6,5 @@ mod small_files;
 mod storage;
 
 pub use cache::{Cache, Pin};
-pub(crate) use small_files::SmallFiles;
+pub(crate) use small_files::{SmallFile, SmallFiles};
 pub use storage::{BadBundle, BundleStore, is_stored, location, open_cached, with_cached_answers};

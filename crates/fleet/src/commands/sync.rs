@@ -5,7 +5,7 @@ use hex::FromHex;
 
 use super::common::block_on;
 use super::durable::{catch_up, follow_bundles};
-use crate::records::{Contents, LedgerError, Reconciled, Reconciler, StoreId};
+use crate::records::{Contents, FenceList, Ledger, LedgerError, Reconciled, Reconciler, StoreId};
 use crate::store::StoreArgs;
 
 #[derive(Debug, clap::Args)]
@@ -58,6 +58,7 @@ pub fn run(args: Args) -> Result<()> {
             key.can_sign(store.admin_token()),
             "only the admin may record orders\nhint: set TAILCUT_ADMIN_TOKEN"
         );
+        FenceList::reconcile(&*store, Ledger::PATIENCE).await?;
         if let Some(why) = now.damage.values().next() {
             eprintln!("warning: the bundle store has no copy to mend this with: {why}");
         }

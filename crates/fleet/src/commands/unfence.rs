@@ -3,7 +3,7 @@
 use anyhow::{Result, ensure};
 
 use super::common::block_on;
-use crate::records::{FenceList, Lifts};
+use crate::records::{FenceList, Ledger, Lifts};
 use crate::store::{Section, StoreArgs};
 
 #[derive(Debug, clap::Args)]
@@ -24,7 +24,14 @@ pub fn run(Args { target, store }: Args) -> Result<()> {
             "no machine or server called `{target}` is fenced\nhint: `tailcut status` lists the fences"
         );
         Lifts::add(&*store, &rechecks).await?;
-        FenceList::update(&*store, |_| ()).await
+        FenceList::update(&*store, |_| ()).await?;
+        if let Err(error) = FenceList::reconcile(&*store, Ledger::PATIENCE).await {
+            eprintln!(
+                "warning: the fence would come back if etcd lost its data, since {error:#}\n\
+                 hint: run `tailcut sync` once you can write to the bundle store"
+            );
+        }
+        anyhow::Ok(())
     })?;
     println!("lifted the fence on {target}");
     Ok(())

@@ -6,15 +6,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tailcut_core::frontend::Suspect;
+use tailcut_wire::vital;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use self::kinds::Kinds;
 use super::context::{Context, Peers, publish};
-use crate::records::{FenceList, Lifts};
+use crate::records::{FenceList, Ledger, Lifts};
 use crate::store::Section;
 
 const RETRY_AFTER: Duration = Duration::from_secs(1);
+/// How long a frontend that starts waits for the bundle store's copy of the fences.
+const WAIT_FOR_COPY: Duration = Duration::from_secs(2);
+/// Many fleets' nodes may not write that copy at all.
+const LONGEST_RETRY: Duration = Duration::from_secs(300);
 /// Frontends that all have suspects write their lists no more often than this between them.
 const WRITE_EVERY: Duration = Duration::from_millis(250);
 /// So few are never held up.
@@ -56,6 +61,9 @@ pub async fn pace(
 /// `known` is `None` until the store has been read, and its list is whole.
 pub async fn follow(context: Arc<Context>, known: watch::Sender<Option<Known>>) {
     let (store, own_key) = (&context.session.store, context.session.me.key());
+    // If this fails, `keep_copy` tries again.
+    _ = FenceList::reconcile(&**store, WAIT_FOR_COPY).await;
+    tokio::spawn(vital(keep_copy(context.clone(), known.subscribe())));
     let (mut changes, mut was_damaged) = (store.watch(Section::Suspects, ""), false);
     let mut lifts = store.watch(Section::Metadata, Lifts::KEY);
     let mut news = tokio::try_join!(changes.changed(), lifts.changed()).map(drop);
@@ -80,6 +88,39 @@ pub async fn follow(context: Arc<Context>, known: watch::Sender<Option<Known>>) 
         }
         sleep(LONGEST_REST.min(REST_FACTOR * began.elapsed())).await;
         news = tokio::select! { it = changes.changed() => it, it = lifts.changed() => it };
+    }
+}
+
+/// Every frontend reads the bundle store's copy for each store that it meets, since that may be a wiped
+/// one. The first few by name also keep it up to date.
+async fn keep_copy(context: Arc<Context>, mut known: watch::Receiver<Option<Known>>) {
+    let (mut view, mut rank) = (context.view.subscribe(), context.rank.subscribe());
+    let (mut done, mut retry_after) = (None, RETRY_AFTER);
+    loop {
+        let store = view.borrow_and_update().key.as_ref().map(|it| it.id());
+        let is_first = rank.borrow_and_update().is_some();
+        let list =
+            known.borrow_and_update().clone().filter(|_| is_first).unwrap_or_default().stored;
+        let wanted = Some((store, list));
+        if wanted != done {
+            if let Err(error) =
+                FenceList::reconcile(&*context.session.store, Ledger::PATIENCE).await
+            {
+                if retry_after == RETRY_AFTER && wanted.is_some_and(|it| !it.1.fences.is_empty()) {
+                    tracing::warn!("{error:#}; run `tailcut sync`, so that they outlast etcd");
+                }
+                sleep(retry_after).await;
+                retry_after = LONGEST_RETRY.min(2 * retry_after);
+                continue;
+            }
+            (done, retry_after) = (wanted, RETRY_AFTER);
+        }
+        tokio::select! {
+            Ok(()) = view.changed() => {}
+            Ok(()) = rank.changed() => {}
+            Ok(()) = known.changed() => {}
+            else => return,
+        }
     }
 }
 

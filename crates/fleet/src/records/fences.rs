@@ -4,6 +4,7 @@
 //! fence more than a fifth of the fleet between them. It holds no input and no output.
 
 mod accusations;
+mod copy;
 mod lifts;
 
 pub use accusations::Accusation;
@@ -28,7 +29,7 @@ const MOST_REMEMBERED: usize = 1024;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct FenceList {
     pub fences: Vec<Fence>,
-    /// A copy of the [`Lifts`]. In a store of release 0.4 it is the only one.
+    /// A copy of the [`Lifts`], with any that frontends remember and etcd has lost.
     lifted: Vec<RecheckId>,
     #[serde(default, skip_serializing_if = "Accusations::is_empty")]
     pub accusations: Accusations,

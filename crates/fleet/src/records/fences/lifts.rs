@@ -28,8 +28,8 @@ impl Lifts {
         Ok(Self::parse(store.get(Section::Metadata, Self::KEY).await?.as_ref()))
     }
 
-    /// Release 0.4 notes its lifts only in the list of fences. They count if we may record them, as we
-    /// may wherever a frontend has an administrator's rights anyway.
+    /// With those that etcd is `claimed` to have lost. They count if we may record them, as we may
+    /// wherever a frontend has an administrator's rights anyway.
     pub async fn with_claims(store: &dyn Store, claimed: &[RecheckId]) -> Result<Self> {
         let lifts = Self::read(store).await?;
         let new = Vec::from_iter(claimed.iter().copied().filter(|it| !lifts.rechecks.contains(it)));
