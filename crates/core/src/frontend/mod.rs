@@ -250,9 +250,14 @@ impl<C: Code, T> Frontend<C, T> {
         self.tasks.cx.versions.get(bundle)?.service_time()
     }
 
+    /// The same for a query that is `allowed` so long, which decides how many lanes it gets.
+    pub fn service_time_within(&self, bundle: Digest, allowed: Duration) -> Option<Duration> {
+        self.tasks.cx.versions.get(bundle)?.service_time_within(allowed)
+    }
+
     /// `None` until its queries have been timed.
-    pub fn least_times(&self, bundle: Digest) -> Option<LeastTimes> {
-        self.tasks.cx.versions.get(bundle)?.least_times(self.tasks.config.policy)
+    pub fn least_times(&self, bundle: Digest, allowed: Duration) -> Option<LeastTimes> {
+        self.tasks.cx.versions.get(bundle)?.least_times(self.tasks.config.policy, allowed)
     }
 
     /// `None` if no healthy server holds this bundle.

@@ -7,6 +7,9 @@ use super::times::Kind;
 use crate::protocol::{JobId, Keep, Priority, Sharing};
 use crate::{Scaling, Time};
 
+/// A job holds several lanes for at most so many of its usual times.
+const OVERDUE: u32 = 4;
+
 /// A job that is queued or running.
 pub struct Held {
     pub peer: PeerId,
@@ -105,6 +108,12 @@ impl Running {
     /// server would seem idler for lending.
     pub fn load(&self) -> f32 {
         f32::from(self.job.width) * self.share.pace.max(1.0)
+    }
+
+    /// When it will have taken so long that it may be stuck, if it holds more lanes than one.
+    pub fn overdue_at(&self) -> Option<Time> {
+        let usual = self.expected_end - self.started;
+        (self.job.width > 1 && !usual.is_zero()).then(|| self.started + OVERDUE * usual)
     }
 
     /// A job that has overrun borrows nothing, since it may hang.

@@ -12,6 +12,8 @@ use crate::{Digest, Role, Scaling, Time};
 const USAGE_WINDOW: Duration = Duration::from_millis(100);
 /// Jobs are taken to slow each other until that has been measured, or redundancy could begin by doing harm.
 const GUESSED_CROWDING: f32 = 0.5;
+/// A model's jobs would shut out one that is so many times quicker, and has had a query so lately.
+const QUICKER: (u32, Duration) = (4, Duration::from_secs(10));
 
 /// The inferences that are running, and what they say about when a lane will come free.
 pub struct Lanes {
@@ -27,6 +29,8 @@ pub struct Lanes {
     extra: Usage,
     /// Spent on jobs that were not redundant.
     demand: Duration,
+    /// The model whose queries have lately been quickest, their time, and when the last ended.
+    quickest: Option<(Digest, Duration, Time)>,
 }
 
 impl Lanes {
@@ -40,6 +44,7 @@ impl Lanes {
             busy: Usage::default(),
             extra: Usage::default(),
             demand: Duration::ZERO,
+            quickest: None,
         }
     }
 
@@ -179,7 +184,34 @@ impl Lanes {
         self.slots.iter().position(Option::is_none)
     }
 
-    pub fn start(&mut self, lane: usize, job: Held, kind: Kind, now: Time) {
+    /// A wide job only borrows the last lane, if a much quicker model may need that.
+    fn leave_last_lane(&self, job: &mut Held, kind: Kind, now: Time) {
+        let most = self.count().saturating_sub(self.held + 1).max(1);
+        let holds_up = |quick| QUICKER.0 * quick < self.usual_on((kind, job.width));
+        if usize::from(job.width) > most && self.quickest_beside(kind.0, now).is_some_and(holds_up)
+        {
+            (job.width, job.borrows_at) = (most as u8, Some(now));
+        }
+    }
+
+    fn quickest_beside(&self, bundle: Digest, now: Time) -> Option<Duration> {
+        let (other, takes, at) = self.quickest?;
+        (other != bundle && now < at + QUICKER.1).then_some(takes)
+    }
+
+    /// A job that is overdue holds one lane from now on. Returns whether there was one.
+    pub fn narrow_overdue(&mut self, now: Time) -> bool {
+        let overdue = self.iter().filter(|it| it.1.overdue_at().is_some_and(|at| at <= now));
+        let overdue = Vec::from_iter(overdue.map(|(lane, it)| (lane, it.share.lanes)));
+        for &(lane, lanes) in &overdue {
+            self.get_mut(lane).into_iter().for_each(|it| it.job.width = 1);
+            self.resize(lane, lanes, now);
+        }
+        !overdue.is_empty()
+    }
+
+    pub fn start(&mut self, lane: usize, mut job: Held, kind: Kind, now: Time) {
+        self.leave_last_lane(&mut job, kind, now);
         self.in_use += 1;
         let crowd = self.count().min(self.held + usize::from(job.width));
         let takes = self.times.shared(self.times.expected(kind, crowd), (kind, job.width));
@@ -250,6 +282,12 @@ impl Lanes {
     pub fn learn(&mut self, running: &Running, now: Time) {
         let ran = (now - running.started, running.sharing(now));
         self.times.record(running.kind, ran, running.crowd);
+        if let ((bundle, Role::Model), false) = (running.kind, running.job.yields()) {
+            let takes = self.usual_on((running.kind, running.job.width));
+            if self.quickest_beside(bundle, now).is_none_or(|other| takes < other) {
+                self.quickest = Some((bundle, takes, now));
+            }
+        }
     }
 
     /// When a job can expect its `width` of lanes, on average, behind those that are queued with theirs.

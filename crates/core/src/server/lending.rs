@@ -35,9 +35,10 @@ impl<I, O: Clone> Server<I, O> {
         }
     }
 
-    /// When a job will begin to borrow a lane that is idle now.
+    /// When a job will begin to borrow a lane that is idle now, or lose those that it holds.
     pub(super) fn next_loan(&self) -> Option<Time> {
         let due = self.lanes.iter().filter_map(|(_, it)| it.borrows_at());
-        due.filter(|&at| at > self.last_tick && self.lanes.room() > 0).min()
+        let loans = due.filter(|&at| at > self.last_tick && self.lanes.room() > 0);
+        loans.chain(self.lanes.iter().filter_map(|(_, it)| it.overdue_at())).min()
     }
 }

@@ -486,6 +486,9 @@ impl<I, O: Clone> Server<I, O> {
 
     fn tick(&mut self, now: Time) {
         self.last_tick = now;
+        if self.lanes.narrow_overdue(now) {
+            self.reports.note_change(None);
+        }
         self.retained.sweep(now);
         self.drop_expired(now);
         self.stop_for_queries(now);

@@ -55,6 +55,19 @@ fn a_job_holds_the_lanes_that_its_deadline_calls_for_and_more_when_it_is_sent_ag
 }
 
 #[test]
+fn a_patient_query_does_not_make_the_model_seem_slower_to_hasty_ones() {
+    let h = &mut fleet_of_four_lanes();
+    serve(h, None, |it| it.job.width);
+    h.query_with(1, |query| query.deadline = query.deadline + Duration::from_secs(10));
+    let (bundle, [hasty, patient]) =
+        (h.versions[0].digest(), [60, 10_000].map(Duration::from_millis));
+    let least = |allowed| h.frontend.least_times(bundle, allowed).unwrap().exact.as_millis();
+    let usual = |allowed| h.frontend.service_time_within(bundle, allowed).unwrap().as_millis();
+    assert!(least(hasty) <= 22 && usual(hasty) <= 22);
+    assert!(least(patient) >= 36 && usual(patient) >= 36);
+}
+
+#[test]
 fn lanes_that_some_servers_lend_make_no_other_look_slow_and_no_model_look_quick() {
     let h = &mut fleet_of_four_lanes();
     let jobs = serve(h, None, |it| if it.server > 0 { 4 } else { it.job.width });

@@ -255,12 +255,12 @@ impl Driver {
     fn admit(&mut self, mut query: Query<Bundle, Client>, opens_batch: Option<usize>, now: Time) {
         query.exact_only |= self.audit.is_stuck();
         let left = query.deadline - now;
-        if self.lag.sheds(left, || self.service_time(&query)) {
+        if self.lag.sheds(left, || self.service_time(&query, now)) {
             query.client.refuse(Refusal::Overloaded.because(Cause::Socket));
         } else if self.fits_share(&mut query, opens_batch, now) {
             self.begin(query, now);
         } else if self.shares.may_wait((query.tenant, query.priority)) {
-            let until = query.deadline - (2 * self.service_time(&query)).max(left / 8);
+            let until = query.deadline - (2 * self.service_time(&query, now)).max(left / 8);
             let rows = self.over_share.entry((query.tenant, query.priority.yields())).or_default();
             rows.insert(rows.partition_point(|it| it.until <= until), WaitingRow { query, until });
         } else {
@@ -293,15 +293,17 @@ impl Driver {
         now: Time,
     ) -> bool {
         let bundle = query.code.digest();
-        let done_at = || now + self.core.service_time(bundle).unwrap_or_default();
+        let done_at = || {
+            now + self.core.service_time_within(bundle, query.deadline - now).unwrap_or_default()
+        };
         let outlook = || (self.core.room(bundle, now), done_at());
         let opens = rows.map(|rows| (rows, query.batch));
         let admitted = self.shares.admit((query.tenant, query.priority), opens, outlook, now);
         admitted.map(|counted| query.client.counted = counted).is_ok()
     }
 
-    fn service_time(&self, query: &Query<Bundle, Client>) -> Duration {
-        self.core.service_time(query.code.digest()).unwrap_or_default()
+    fn service_time(&self, query: &Query<Bundle, Client>, now: Time) -> Duration {
+        self.core.service_time_within(query.code.digest(), query.deadline - now).unwrap_or_default()
     }
 
     fn begin(&mut self, mut query: Query<Bundle, Client>, now: Time) {

@@ -218,8 +218,8 @@ impl Dispatcher {
     }
 
     /// `None` until this bundle's queries have been timed.
-    pub async fn least_times(&self, bundle: Digest) -> Option<LeastTimes> {
-        self.ask(move |it| it.core.least_times(bundle)).await?
+    pub async fn least_times(&self, bundle: Digest, allowed: Duration) -> Option<LeastTimes> {
+        self.ask(move |it| it.core.least_times(bundle, allowed)).await?
     }
 
     /// All that has been counted so far, unless the task has failed.

@@ -122,7 +122,11 @@ impl Edge {
         let is_reducible = decoding > LARGE
             && Photo::of(bundle, &files[0]).is_ok_and(|it| it.would_be_reduced_to(REDUCE_TO));
         let timeout = deadline - caller.arrived;
-        let least = self.dispatcher.least_times(bundle.digest()).await.unwrap_or_default();
+        let least = self
+            .dispatcher
+            .least_times(bundle.digest(), timeout.saturating_sub(decoding))
+            .await
+            .unwrap_or_default();
         let (model, key) = (least.exact, (caller.tenant, bundle.digest()));
         let kept = match timeout.saturating_sub(model + 2 * TIMER_SLACK) {
             // A model that is too slow by itself is no fault of the photo's. The core will say so.

@@ -158,10 +158,15 @@ impl<C: Code> Version<C> {
         Some(self.latency.measured_on(self.lanes, Role::Model)?.median)
     }
 
-    pub fn least_times(&self, policy: Policy) -> Option<LeastTimes> {
+    /// How long a query usually takes that is `allowed` so long, on the lanes that it would get.
+    pub fn service_time_within(&self, allowed: Duration) -> Option<Duration> {
+        Some(self.latency.measured_on(self.latency.lanes_for(allowed), Role::Model)?.median)
+    }
+
+    pub fn least_times(&self, policy: Policy, allowed: Duration) -> Option<LeastTimes> {
         let sizes = self.smaller().filter(|_| self.rules(policy).chooses_sizes());
         let share = sizes.map(|role| self.latency.cost(role)).fold(1.0, f32::min);
-        let exact = self.latency.best_median(self.lanes)?;
+        let exact = self.latency.best_median(self.latency.lanes_for(allowed))?;
         Some(LeastTimes { exact, any: exact.mul_f32(share) })
     }
 

@@ -95,3 +95,31 @@ fn an_output_says_how_it_was_shared_and_borrowed_lanes_are_no_demand() {
     }
     assert_eq!((4.0 * server.demand().as_secs_f32() / 200.0 * 1e3).round(), 40.0);
 }
+
+/// Runs one job on lane 0, from `ms` until `end_ms`.
+fn time(server: &mut Server<u64, ()>, (ms, end_ms): (u64, u64), change: impl Fn(&mut Job<u64>)) {
+    send(server, ms, change);
+    server.handle(finished(), at(end_ms));
+    acts(server, end_ms);
+}
+
+#[test]
+fn a_wide_job_that_is_stuck_holds_one_lane() {
+    let server = &mut sharing(4);
+    time(server, (0, 20), |_| {});
+    assert_eq!(send(server, 100, |it| it.width = 4), ["start 100", "lane 0 has 4"]);
+    assert_eq!(send(server, 101, |_| {}), [""; 0]);
+    assert!(server.next_tick().is_some_and(|tick| tick <= at(100 + 4 * 20)));
+    assert_eq!(acts(server, 100 + 4 * 20), ["start 101", "lane 0 has 1"]);
+}
+
+#[test]
+fn a_wide_job_only_borrows_the_last_lane_while_a_much_quicker_model_has_queries() {
+    let (server, slow) = (&mut sharing(4), Digest([9; 32]));
+    server.handle(Event::Serving([server.bundles[0], slow].into()), at(0));
+    time(server, (0, 400), |it| it.bundle = slow);
+    time(server, (400, 401), |_| {});
+    let wide = |job: &mut Job<u64>| (job.bundle, job.width) = (slow, 4);
+    assert_eq!(send(server, 500, wide), ["start 500", "lane 0 has 4"]);
+    assert_eq!(send(server, 501, |_| {}), ["start 501", "lane 0 has 3"]);
+}
