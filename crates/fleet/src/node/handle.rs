@@ -17,7 +17,8 @@ use super::coordinator::Coordinator;
 use super::follower::Follower;
 use super::host::Host;
 use super::loader::Loader;
-use super::{cleanup, contact, membership, orders, sync, votes};
+use super::readiness::become_ready;
+use super::{cleanup, membership, orders, sync, votes};
 use crate::bundles::Cache;
 use crate::processes::{Liveness, LivenessGuard, ProcessRecord};
 use crate::records::{Announcement, Kind, Member};
@@ -72,14 +73,6 @@ pub struct Node {
     readiness: JoinHandle<()>,
     _stop: watch::Sender<()>,
     _held: LivenessGuard,
-}
-
-/// Ends once the node has joined, no frontend is awaited, and it has tried to load all that it has
-/// fetched. It serves its quick models meanwhile. A fetch may hang, so none is waited for (journal 4451).
-async fn become_ready(context: Arc<Context>) {
-    contact::await_frontend(context.clone()).await;
-    let _ = context.registered.clone().wait_for(|now| now.state == JoinState::Joined).await;
-    context.first_loads.closed().await;
 }
 
 impl Node {

@@ -21,7 +21,7 @@ use super::context::Context;
 use crate::backoff::{Backoff, jittered};
 use crate::bundles;
 use crate::bundles::{BadBundle, BundleStore, Cache, Pin};
-use crate::records::{Kind, Model, Problem, Version};
+use crate::records::{Kind, Model, Problem, Report, Version};
 use crate::store::Address;
 use crate::validation::check_name;
 
@@ -123,6 +123,7 @@ impl Loader {
             };
             self.context.host.load_failed(&version.digest);
             let problem = Problem { reason: format!("{error:#}"), fatal: error.is::<BadBundle>() };
+            let counted = (is_first && problem.fatal).then(|| self.context.first_loads.subscribe());
             let wait = if problem.fatal { jittered(RETRY_BAD_BUNDLE) } else { backoff.next() };
             // Reasons hold timings and requests' ids, and each new one is a write to the store by every
             // node. So each must stand for longer than the last.
@@ -138,6 +139,11 @@ impl Loader {
                 tracing::warn!("cannot load bundle {}: {}", version.digest, problem.reason);
                 attempts.send_replace(Some(Err(problem)));
                 self.tried.notify_one();
+            }
+            // Readiness goes by the report, so a first load has not ended until that has its refusal.
+            if let Some(_counted) = counted {
+                let has_it = |report: &Report| report.refused().any(|it| *it == version.digest);
+                _ = self.context.report.subscribe().wait_for(has_it).await;
             }
             sleep(wait).await;
         }

@@ -16,6 +16,7 @@ mod loads;
 mod membership;
 mod orders;
 mod pushes;
+mod readiness;
 mod ring;
 mod roster;
 mod suspects;
