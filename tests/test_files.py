@@ -14,6 +14,7 @@ from tritonclient.utils import InferenceServerException
 from bit_flips import flip, flip_in
 from clients import Triton
 from fleets import ROOT, TAILCUT, frozen, wait_until
+from freezing import SLOW_MODEL, while_freezing
 from monitoring import metric
 from processors import AVX2, SSE, preload
 from test_bench import checked, workload
@@ -202,14 +203,36 @@ def test_a_probe_finds_that_workers_have_begun_to_misread_files(deployed):
     server.wait_for_log("its output for a known input")
 
 
-def test_groups_of_files_are_rebuilt_as_their_rows_would_be(tmp_path):
-    """The checker computes each reconstruction again from the photos. Every query is in a group,
-    and the deadline is too short to run one again."""
+def test_files_keep_every_promise_under_stalls(tmp_path):
+    """The checker computes any reconstruction again from the photos."""
     (tmp_path / "photos").mkdir()
     for number, file in enumerate([*TRAVELLING.values(), STAYING["far longer than its pixels"]]):
         (tmp_path / f"photos/{number}.jpg").write_bytes(file)
     stalls = '{ kind = "stalls", share = 0.1, median_ms = 300, sigma = 0.1 }'
     file = workload(tmp_path, stalls, duration_s=4, deadline_ms=360, median_ms=200)
     flags = ["--bundle", mirror(tmp_path / "bundle"), "--photos", "--data", tmp_path / "photos"]
-    summary = checked("bench", file, *flags, "--policy=coded", "--set", "traffic.qps=[[0, 150]]")
-    assert summary["reconstructed"] > 0
+    assert checked("bench", file, *flags, "--set", "traffic.qps=[[0, 150]]")["exact"] > 0
+
+
+def test_groups_of_files_are_rebuilt_as_their_rows_would_be(start_fleet, tmp_path):
+    """The code is a sum, so a group's answers add up to the same whichever of them is rebuilt."""
+    bundle, names = mirror(tmp_path / "bundle"), ["baseline", "grey", "turned"]
+    files = [*map(TRAVELLING.get, names), STAYING["far longer than its pixels"]]
+    tensor = tritonclient.http.InferInput("image", [len(files)], "BYTES")
+    tensor.set_data_from_numpy(np.array(files, object))
+
+    def rebuilt_sum(**flags) -> tuple[np.ndarray, float]:
+        fleet = start_fleet(**SLOW_MODEL, bundle=bundle, **flags)
+
+        def ask():
+            with Triton(fleet, "http") as triton:
+                return triton.client.infer("mirror", [tensor])
+
+        answer = while_freezing(fleet, ask, len(files))
+        assert answer.get_response()["parameters"]["row_kinds"].count("reconstructed") == 1
+        carried = metric(fleet.http, "tailcut_link_bytes_total", direction="sent")
+        return answer.as_numpy("scores").sum(0), carried
+
+    (of_files, fewer_bytes), (of_rows, more_bytes) = rebuilt_sum(), rebuilt_sum(send_rows="true")
+    assert fewer_bytes < more_bytes
+    np.testing.assert_allclose(of_files, of_rows, rtol=0, atol=1e-3)

@@ -96,7 +96,9 @@ def test_a_refused_row_is_never_a_guess(start_fleet, images, oracle, transport):
     reasons = np.array(answer.parameters["row_reasons"].split(","))
     assert ((reasons != "") == (kinds == "refused")).all()
 
-    with pytest.raises(InferenceServerException, match="of 5 rows were refused.*allow_partial"):
+    # A frontend that was slow to read a request cannot tell that its deadline has passed.
+    refusal = "of 5 rows were refused.*allow_partial|waited unread"
+    with pytest.raises(InferenceServerException, match=refusal):
         ask()
 
 
@@ -134,6 +136,7 @@ def test_overload_is_refused(start_fleet, images):
 
     status, body = request(fleet, INFER, json_request(images[:64]))
     assert (status, body["reason"]) == (429, "overloaded")
+    assert "of 64 rows were refused" in body["error"] and "`allow_partial`" in body["error"]
 
 
 def test_a_timeout_or_a_grpc_deadline_replaces_the_default(start_fleet, images, oracle):
