@@ -187,11 +187,13 @@ impl Lanes {
     /// A wide job only borrows the last lane, if a much quicker model may need that.
     fn leave_last_lane(&self, job: &mut Held, kind: Kind, now: Time) {
         let most = self.count().saturating_sub(self.held + 1).max(1);
-        let holds_up = |quick| QUICKER.0 * quick < self.usual_on((kind, job.width));
-        if usize::from(job.width) > most && self.quickest_beside(kind.0, now).is_some_and(holds_up)
-        {
+        if usize::from(job.width) > most && self.holds_up_another((kind, job.width), now) {
             (job.width, job.borrows_at) = (most as u8, Some(now));
         }
+    }
+
+    pub fn holds_up_another(&self, job @ ((bundle, _), _): (Kind, u8), now: Time) -> bool {
+        self.quickest_beside(bundle, now).is_some_and(|it| QUICKER.0 * it < self.usual_on(job))
     }
 
     fn quickest_beside(&self, bundle: Digest, now: Time) -> Option<Duration> {

@@ -49,7 +49,7 @@ pub struct Server<I, O> {
     can_share: fn(&I, Role) -> bool,
     /// See [`Event::Checking`].
     checking: usize,
-    /// The width of the last query. Reports tell when another like it could start.
+    /// The width of the last query, but not of a much slower model's than the others. Reports tell when another like it could start.
     last_width: u8,
     class: Option<Class>,
     has_saturating_peers: bool,
@@ -297,7 +297,9 @@ impl<I, O: Clone> Server<I, O> {
         let usual = self.lanes.usual_on(((job.bundle, job.role), job.width));
         if !job.priority.yields() && !job.extra {
             self.kept.note_query(usual, now);
-            self.last_width = job.width;
+            if !self.lanes.holds_up_another(((job.bundle, job.role), job.width), now) {
+                self.last_width = job.width;
+            }
         }
         let start_by = last_start.min(now + job.patience.max(LEAST_PATIENCE));
         if !self.bundles.contains(&job.bundle) {
@@ -403,10 +405,11 @@ impl<I, O: Clone> Server<I, O> {
                 return;
             };
             let lane = self.lanes.free_lane().expect("there is room");
-            if job.yields() {
+            let (yields, asked_for) = (job.yields(), job.width);
+            self.lanes.start(lane, job, (bundle, role), now);
+            if yields || self.lanes.job(lane).is_some_and(|it| it.width < asked_for) {
                 self.reports.note_change(None);
             }
-            self.lanes.start(lane, job, (bundle, role), now);
             self.outbox.insert(place, Action::Start { lane, bundle, role, input });
         }
     }
