@@ -25,3 +25,7 @@ Of the forms that the tests had taken, two now need the flag: `Boeing 747` on ev
 **Labels that release 0.5 misread.** Its bundle has the list of names and not the file. A misread map and a sound list in that order give the same bytes. So no later release can mend one without spoiling the other, and refusing both would stop every sound version of 0.5. `test_labels_that_release_0_5_put_in_the_wrong_order_are_mended` is an expected failure.
 
 **BGR, or a scaling that is folded into the first layer.** Both only change that layer's weights, and any weights could have been trained for the configuration's recipe. The only remedy is to trust no configuration beside a file that we did not export, which would refuse every export on the hub. `test_a_scaling_that_is_folded_into_the_first_layer_is_seen` is an expected failure. A scaling inside a loop is seen, and now has a test.
+
+## What an independent test of this found
+
+Our first version served a column of counts as names if no other was left, and took `0 cat 500` for a name. One count that looked like a year excused a whole file. It also refused a sound table whose counts were close, or whose thresholds were `0.3`, `0.1`, `0.2`. All are mended, and in `tests/test_label_columns.py`. So `0 Boeing 747` stays refused, as in release 0.6, if every line has such a number and the words differ.

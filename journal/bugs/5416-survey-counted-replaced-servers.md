@@ -6,6 +6,6 @@
 
 **The cause.** Every address counted as a server for the whole log.
 
-**The fix.** An address is a server only during its spells of requests. The fleet's size is the number that the median request found, and stalls are a share of those spells. The most at once would count a rolling update's spare pod.
+**The fix.** An address is a server only during its spells of requests. The fleet's size is the number that the median request found at the busiest time, and stalls are a share of those spells. Our first fix took the median of the whole log, and an independent test showed that it played an autoscaled fleet's peak on its fewest servers. The most at once would count a rolling update's spare pod.
 
 **The test.** `a_server_that_takes_anothers_place_is_not_one_more`.

@@ -239,7 +239,7 @@ fn warnings(log: &Log, fit: &Fit) -> Vec<String> {
         ));
     }
     if log.servers.len() > fit.servers {
-        warnings.push(format!("The log has {} addresses, of which {} were usually in service at once. The forecast is for that many.", log.servers.len(), fit.servers));
+        warnings.push(format!("The log has {} addresses, of which {} were in service at its busiest. The forecast is for that many.", log.servers.len(), fit.servers));
     }
     if log.skipped > 0 {
         warnings.push(format!("{} lines were left out: they were bad requests.", log.skipped));

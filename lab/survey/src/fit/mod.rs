@@ -35,7 +35,7 @@ const SHORTEST_RUN_S: f64 = 10.0;
 const WARMUP_QUERIES: f64 = 2000.0;
 
 pub struct Fit {
-    /// As many as the typical request found in service.
+    /// As many as were in service when the log was busiest.
     pub servers: usize,
     pub lanes: u16,
     /// Queries a second, in equal steps over the log.
@@ -99,10 +99,15 @@ impl Fit {
         let occasions = occasions(shared.clone());
         let recur = occasions >= FEWEST_SHARED_STALLS;
         let server_seconds = service.server_seconds();
+        let rates = rates(log);
+        let peak = (0..rates.len()).max_by(|&a, &b| rates[a].total_cmp(&rates[b])).unwrap_or(0);
+        let step_s = log.span_s / rates.len() as f64;
+        let at_peak =
+            log.requests().filter(|it| ((it.start / step_s) as usize).min(rates.len() - 1) == peak);
         Ok(Self {
-            servers: service.typical_count(log),
+            servers: service.typical_count(at_peak),
             lanes,
-            rates: rates(log),
+            rates,
             burst: burst(log, inference.median_s),
             inference,
             own_stalls: Stalls::of(&own, server_seconds),

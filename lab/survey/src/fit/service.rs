@@ -35,8 +35,9 @@ impl Service {
         self.starts.partition_point(|&start| start <= time) - ended
     }
 
-    pub fn typical_count(&self, log: &Log) -> usize {
-        quantile(&sorted(log.requests().map(|it| self.count_at(it.start) as f64)), 0.5) as usize
+    /// As many as the median of these requests found.
+    pub fn typical_count<'a>(&self, requests: impl Iterator<Item = &'a Request>) -> usize {
+        quantile(&sorted(requests.map(|it| self.count_at(it.start) as f64)), 0.5) as usize
     }
 
     pub fn server_seconds(&self) -> f64 {

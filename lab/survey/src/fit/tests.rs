@@ -128,3 +128,13 @@ fn a_server_that_takes_anothers_place_is_not_one_more() {
         assert_near(own_stalls.unwrap().share, steady, 0.05);
     }
 }
+
+#[test]
+fn a_fleet_that_grows_for_its_peak_has_the_servers_of_that_peak() {
+    let serve = |seconds: Range<usize>| {
+        let starts = (20 * seconds.start..20 * seconds.end).map(|it| it as f64 / 20.0);
+        Vec::from_iter(starts.map(|start| Request { start, end: start + 0.02, answered: true }))
+    };
+    let servers = (0..12).map(|server| serve(if server < 4 { 0..600 } else { 240..360 }));
+    assert_eq!(Fit::new(&Log::new(servers.collect()), 4).unwrap().servers, 12);
+}

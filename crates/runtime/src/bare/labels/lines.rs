@@ -68,12 +68,15 @@ pub fn read(text: &str, is_csv: bool, classes: Option<usize>) -> Result<Vec<Stri
     let is_numbered = numbered.is_some();
     let names =
         without_ids(numbered.unwrap_or_else(|| lines.iter().map(|&it| it.into()).collect()));
-    ensure_one_column(&names, is_numbered)?;
+    // A table would have one separator, so `0: Boeing 747` is none.
+    let first_word = lines.last().and_then(|it| it.split(' ').next());
+    let may_end_in_number = is_numbered && first_word.and_then(order::number).is_none();
+    ensure_one_column(&names, is_numbered, may_end_in_number)?;
     Ok(unquoted(names))
 }
 
 /// Fails if what is left of the lines, once their numbers and ids are off, may be more than names.
-fn ensure_one_column(names: &[String], is_numbered: bool) -> Result<()> {
+fn ensure_one_column(names: &[String], is_numbered: bool, may_end_in_number: bool) -> Result<()> {
     let Some(last) = names.last().filter(|_| names.len() > 1) else { return Ok(()) };
     let in_most = |has: &dyn Fn(&str) -> bool| {
         2 * names.iter().filter(|it| has(it.trim_matches(QUOTES))).count() > names.len()
@@ -89,7 +92,7 @@ fn ensure_one_column(names: &[String], is_numbered: bool) -> Result<()> {
     let has_columns = |name: &str| {
         name.contains("  ")
             || name.replace(": ", " ").matches(':').count() > most_colons
-            || name.matches(": ").count() > 1
+            || name.matches(": ").count() > most_colons
     };
     ensure!(
         !in_most(&has_columns),
@@ -98,25 +101,27 @@ fn ensure_one_column(names: &[String], is_numbered: bool) -> Result<()> {
     // Where only their numbers tell names apart, as in `Class 1`, those are no column.
     let words = |name: &str| name.replace(|it: char| it.is_ascii_digit(), "");
     let need_numbers = names.iter().all(|it| words(it) == words(last));
-    // A numbered line may end in one more, as `0 Boeing 747` does.
     let has_spare_number = |name: &str| {
         let words = Vec::from_iter(name.split([' ', ':', '=']).filter(|it| !it.is_empty()));
-        let is_year = |word: &str| (1900..2100).contains(&order::number(word).unwrap_or(0));
-        let is_key =
-            |word: &&&str| table::is_quantity(word) && !is_year(word) || order::is_id(word);
+        let is_key = |word: &&&str| table::is_quantity(word) || order::is_id(word);
         let [first, last] = [
             words.iter().take_while(is_key).count(),
             words.iter().rev().take_while(is_key).count(),
         ];
-        words.len() > 1 && (first > 0 || last > is_numbered.into())
+        words.len() > 1 && (first > 0 || last > may_end_in_number.into())
     };
     let bare = Vec::from_iter(names.iter().map(|it| it.trim_matches(QUOTES)));
     let hides_order = order::hides_another_order(&bare) && !(is_numbered && need_numbers);
     if hides_order {
         return Err(in_doubt(last));
     }
+    let ends_in_year = |name: &&str| {
+        name.rsplit(' ').next().and_then(order::number).is_some_and(|it| (1900..2100).contains(&it))
+    };
     ensure!(
-        need_numbers || !bare.iter().all(|it| has_spare_number(it)),
+        need_numbers
+            || bare.iter().all(ends_in_year)
+            || !bare.iter().all(|it| has_spare_number(it)),
         "it could be a table with only colons or spaces between its columns, since {}",
         in_doubt(last)
     );

@@ -41,8 +41,11 @@ impl Column {
         self.cells.iter().all(String::is_empty)
     }
 
+    /// Its whole numbers, or none if it has a fraction.
     fn numbers(&self) -> Vec<usize> {
-        self.cells.iter().filter_map(|it| order::number(it)).collect()
+        let quantities = self.cells.iter().filter(|it| is_quantity(it));
+        let numbers = quantities.map(|it| order::number(&it.replace(',', ".")));
+        numbers.collect::<Option<_>>().unwrap_or_default()
     }
 }
 
@@ -149,7 +152,12 @@ fn place_of_names(columns: &[Column]) -> Result<usize> {
     let count = columns.len();
     let found = signs.map(|sign| Vec::from_iter((0..count).filter(|&at| sign(&columns[at]))));
     match found.iter().map(Vec::as_slice).find(|it| !it.is_empty()) {
-        Some(&[at]) => Ok(at),
+        // Numbers under any other heading may be counts.
+        Some(&[at])
+            if columns[at].is_text() || columns[at].heading.as_deref().is_some_and(heads_names) =>
+        {
+            Ok(at)
+        }
         _ => bail!(
             "it is a table of {count} columns, and its headings do not show which has the names"
         ),
@@ -164,6 +172,12 @@ fn in_order(mut columns: Vec<Column>, at: usize, allows_gaps: bool) -> Result<Ve
     let is_index = |it: &Column| {
         it.heading.is_none() && has_two || it.is_headed(OF_NUMBERS) || it.is_headed(OF_EITHER)
     };
+    // pandas numbers the rows of any table, under no heading.
+    let states_order = columns.iter().any(|it| {
+        it.heading.as_ref().is_some_and(|it| !it.is_empty())
+            && is_index(it)
+            && it.check_numbering().is_ok()
+    });
     let mut orders = Vec::new();
     for column in &columns {
         let (numbers, numbering) = (column.numbers(), column.check_numbering());
@@ -182,9 +196,9 @@ fn in_order(mut columns: Vec<Column>, at: usize, allows_gaps: bool) -> Result<Ve
         let distinct = HashSet::<_>::from_iter(&numbers).len();
         let span =
             numbers.iter().max().zip(numbers.iter().min()).map_or(0, |(most, least)| most - least);
-        let are_close = distinct == numbers.len() && span < 2 * names.len();
+        let are_close = !states_order && distinct == numbers.len() && span < 2 * names.len();
         ensure!(
-            !order::hides_another_order(&cells)
+            !(column.is_text() && order::hides_another_order(&cells))
                 && (numbers.is_sorted() || !is_index(column) && !are_close),
             "another column, with {:?}, may give its rows another order. Sort them as the model's \
              scores are, and remove that column",
