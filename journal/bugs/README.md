@@ -1,6 +1,6 @@
 # Bugs
 
-Each entry says how a bug showed, what caused it and how it was mended. [The journal](../README.md) has the design decisions, and the manual has [the bugs that are open](../../docs/known-issues.md).
+Each entry says how a bug showed, what caused it and how it was mended. [The journal](../README.md) has the design decisions, and the README has [the bugs that are open](../../README.md#known-issues).
 
 ## Lost data
 - [201](201-train-destroyed-files.md) `train` destroyed files in `--out`
