@@ -12,8 +12,8 @@ from pathlib import Path
 import pytest
 
 from clients import INFER, connect, json_request, post_head, read_response, request
-from fleets import frozen
-from proxies import running_proxy
+from fleets import frozen, wait_until
+from proxies import counter, running_proxy
 
 CONNECTIONS = 3000
 
@@ -34,6 +34,8 @@ def test_a_crowd_gets_a_response_each_and_costs_little_memory(
         if through_proxy:
             door = stack.enter_context(running_proxy([fleet.http]))
             pid = door.process.pid
+            # Until it has learnt the deadline, it would keep the whole crowd waiting.
+            wait_until(lambda: counter(door.http, "tailcut_proxy_frontends_ready"), "a link")
         before = memory_kb(pid)
         crowd = [stack.enter_context(connect(door.http)) for _ in range(CONNECTIONS)]
         with frozen(pid):
