@@ -9,7 +9,7 @@ from concurrent.futures import ProcessPoolExecutor, as_completed
 from pathlib import Path
 
 from ..processes import CONTEXT, TAILCUT, die_with_parent
-from . import codes, real_time
+from . import codes, healing, real_time
 from .run import DRILLS, play
 
 
@@ -28,8 +28,9 @@ def main() -> bool:
 
     os.environ["OPENBLAS_NUM_THREADS"] = "1"
     names, held = arguments.names or list(DRILLS), True
-    # Those whose model takes real time need the cores, so each has them to itself.
-    alone = [name for name in names if DRILLS[name] in real_time.DRILLS + codes.DRILLS]
+    # Those whose model takes real time, or that count misses, need the cores to themselves.
+    need_cores = [*real_time.DRILLS, *codes.DRILLS, *healing.DRILLS]
+    alone = [name for name in names if DRILLS[name] in need_cores]
     with ProcessPoolExecutor(len(names), CONTEXT, die_with_parent) as pool:
         for turn in [[name for name in names if name not in alone], *([name] for name in alone)]:
             drills = {

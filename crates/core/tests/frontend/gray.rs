@@ -69,6 +69,7 @@ fn a_slower_server_that_was_in_trouble_gets_the_jobs_that_would_wait_longer_else
     for slow_ms in [40, 75] {
         let h = &mut Harness::new(Policy::Resend, 6, 6);
         h.warm_up(20);
+        h.shows_checks = true;
         serve(h, &[0], 160);
         (0..10).for_each(|_| _ = serve(h, &[0], slow_ms));
         std::mem::take(&mut h.sent).iter().for_each(|sent| h.complete(sent));
