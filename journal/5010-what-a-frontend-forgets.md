@@ -16,7 +16,7 @@ Faults of seconds lasted for minutes ([5002](bugs/5002-a-brief-fault-lasted-for-
 | Their shape | 4,096 samples | A period whose median was that high is taken back |
 | Each size's time | 64 samples, of a job that is never chosen if it seems slow | The same ageing, down to what its bundle says |
 | False alarms, which slow the heartbeats | 1,024 jobs | They also halve in 1.4 s |
-| How often redundancy leaves no room | 16,384 queries | Also forgotten after 8 s with no refusal |
+| How often redundancy leaves no room | 16,384 queries | A stretch with over 2% refused is forgotten after 8 s with no refusal |
 | The servers' load, and saved re-sends | Stood still on an idle frontend | They count the reviews that it slept through |
 | A proxy's moves and retries | Earned by calls alone | Full again after 5 s with none spent |
 | The risk of a stall | 8,192 jobs | Unchanged: more of it only buys cover, within the budget |
@@ -39,10 +39,14 @@ The test first allowed a tenth more misses in all. The last column moves by that
 
 ## What failed, or was not built
 - **Forgiving the budget's debt with the clock.** Each review then paid for a whole copy, and a quiet frontend sent 3,315 jobs where its budget allows 3,150. `planning.rs` caught that, and it was taken out.
+- **Forgetting every refusal for want of room after a calm.** The calm came because redundancy had stopped, so it began again and crowded queries out. Workload 5004 of `sim-random`, with one-lane servers, then missed 0.080% over eight seeds, against 0.040% before. Switching off one kind of ageing at a time found it. It now misses 0.033%.
 - **Keeping only the last few seconds of samples.** A quiet frontend would plan by two or three, and an idle one by none.
 - **Holding old samples to the best time ever seen.** A model that has become slower for good would be planned wrongly for good. So the usual time is the least of the last ten periods that had samples. The price is that a fault of over 25 s, followed by silence, is believed until a few new jobs have ended.
 
 Full memory and killed loaders are not simulated.
+
+## On real processes
+The audit's drill `healing` refused 92 of 1,791 queries after a delay with the code before. With this code it ran twice. The first run failed, with 135 and 35 refusals, on a machine whose load was about 200. Its answers had slowed before the first fault, and most refusals came in bursts with the cause `network`, after clean seconds. So we take them for new queues in the drill's own relay, but did not prove it. The second run, at a load of about 100, refused none.
 
 ## Drift is not such an estimate
 After the inputs drift, reconstructions go on until live agreement shows it. No rule can prevent the first ones: only an exact output shows that a reconstruction is wrong, and its query has none in time. They are marked as rebuilt. The delay is a number of checks, and at least one reconstruction in eight is checked. So where it is long in seconds, few are being served. A quicker test is possible, and would stop parity more often for one busy input. We did not try it. `evidence.rs` has the expected failure.

@@ -10,4 +10,4 @@
 
 **The tests.** `lab/sim/tests/healing.rs` plays 200 random fleets with a fault and without, and compares them from 10 s after its end. Before the fix 13 were clearly worse, and together they missed 4,206 queries against 84. Now none is, and they missed 94 against 83. `gray.rs` has the slower server, `congestion.rs` the two ways in which a rate goes, and the audit has the drill `healing`.
 
-**The cost.** A server that stays very slow is tried again every four seconds, and may then be late with one more job. It gets only jobs that would wait longer elsewhere.
+**The cost.** A server that stays very slow is tried again every four seconds, and may then be late with one more job. It gets only jobs that would wait longer elsewhere. Over 24 workloads of `sim-random`, `auto` missed 0.83% before and after.

@@ -6,7 +6,9 @@ use std::collections::VecDeque;
 /// A stretch lasts for this many queries and this many reviews, whichever is longer.
 const STRETCH: (u32, u32) = (2048, 20);
 const STRETCHES: usize = 8;
-/// After this many reviews with no refusal all is forgotten, and redundancy is tried again.
+/// A stretch that refused more than this share had a fault, and is forgotten after so many reviews with
+/// no refusal. Smaller shares are kept: they may be redundancy's doing, and calm only shows that it has stopped.
+const FAULT: f32 = 0.02;
 const CALM: usize = 80;
 
 #[derive(Default)]
@@ -32,8 +34,8 @@ impl Overflow {
         self.reviews += 1;
         self.calm += 1 + missed;
         if self.calm >= CALM {
-            self.refused = 0;
-            self.past.iter_mut().for_each(|it| *it = 0.0);
+            self.refused *= u32::from(self.latest() <= FAULT);
+            self.past.iter_mut().filter(|it| **it > FAULT).for_each(|it| *it = 0.0);
         }
         if self.queries >= STRETCH.0 && self.reviews >= STRETCH.1 {
             let mut past = std::mem::take(&mut self.past);
@@ -68,6 +70,22 @@ mod tests {
             }
         }
         overflow.share()
+    }
+
+    #[test]
+    fn a_long_fault_is_forgotten_after_a_calm_and_a_few_refusals_are_not() {
+        let after_a_calm = |one_in: u32| {
+            let mut overflow = Overflow::default();
+            for query in 0..8000 {
+                overflow.count(query % one_in == 0);
+                if query % 64 == 0 {
+                    overflow.review(0);
+                }
+            }
+            overflow.review(100);
+            overflow.share()
+        };
+        assert!(after_a_calm(2) == 0.0 && after_a_calm(500) > 0.001);
     }
 
     #[test]
