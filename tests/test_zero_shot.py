@@ -79,6 +79,7 @@ def test_clip_chooses_between_labels_in_the_users_sentence(nodes, tmp_path, phot
         ("Label\ncat\ndog", [], '"Label" could be a heading'),
         ("our list\nkeywords\ncat", [], '"keywords" could be a heading'),
         ("cat\ndog\nFood:\npizza", [], '"Food:" could be a heading'),
+        ("german,english\nkatze,cat\nhund,dog", ["--labels-column=2"], '"english" could be a'),
         ("cat\n# later\ndog", [], "a comment"),
         ("cat\ndog", ["--prompt=a photo"], "must have one `{}`"),
     ]:

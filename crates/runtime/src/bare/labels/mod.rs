@@ -76,7 +76,7 @@ fn read(file: &Path, column: Option<&str>, classes: Option<usize>) -> Result<Vec
     let is_csv = kind == "csv" || kind == "tsv";
     match column {
         Some(WHOLE_LINE) => return Ok(lines::whole(&text, classes)),
-        Some(column) => return table::read_column(&text, column),
+        Some(column) => return table::read_column(&text, column, classes.is_some()),
         None if kind == "yaml" || kind == "yml" => return Tree::yaml(&text)?.names(None),
         None => {}
     }

@@ -83,8 +83,9 @@ pub fn read(text: &str, is_csv: bool) -> Result<Option<Vec<String>>> {
     Ok(None)
 }
 
-/// The column that has this heading, or else this number, counted from 1.
-pub fn read_column(text: &str, wanted: &str) -> Result<Vec<String>> {
+/// The column that has this heading, or else this number, counted from 1. If the names `are_counted`,
+/// a heading that passes for one is found out.
+pub fn read_column(text: &str, wanted: &str, are_counted: bool) -> Result<Vec<String>> {
     let is_wanted = |cell: &str| cell.eq_ignore_ascii_case(wanted);
     let number = wanted.parse::<usize>().ok();
     let heads = |cell: &str| if number.is_some() { heads_names(cell) } else { is_wanted(cell) };
@@ -99,6 +100,12 @@ pub fn read_column(text: &str, wanted: &str) -> Result<Vec<String>> {
         None => columns.iter().position(|it| it.heading.as_deref().is_some_and(is_wanted)),
     };
     let at = at.with_context(|| format!("it has no column `{wanted}`"))?;
+    let may_be_headed = |it: &Column| it.heading.is_none() && it.is_text() && !it.has_ids();
+    ensure!(
+        are_counted || !columns.iter().all(may_be_headed),
+        "{:?} could be a heading or a label; name the column by its heading, and add one if it has none",
+        columns[at].cells[0]
+    );
     in_order(columns, at, true).map(super::lines::unquoted)
 }
 
