@@ -4,7 +4,7 @@ import pytest
 
 from clients import request
 from test_pixels import picture, saved
-from test_uploads import PATIENT
+from test_uploads import FORM, PATIENT, form
 
 PHOTOS = [saved("JPEG"), saved("PNG", picture((90, 70))), saved("WEBP", picture((40, 70)))]
 NAMED = 'name="photo"; filename="a"'
@@ -29,7 +29,7 @@ def alone(fleet) -> list:
     [
         ['name="photo"\r\nContent-Type: image/jpeg', NAMED, NAMED],
         [NAMED, 'name="other"', NAMED],
-        ["name=a", "name=b\r\nContent-Type: application/octet-stream", "name=c"],
+        ["name=a", "name=b\r\nContent-Type: application/octet-stream", NAMED],
     ],
 )
 def test_a_photo_keeps_its_place_in_an_album_without_a_filename(fleet, heads):
@@ -37,11 +37,28 @@ def test_a_photo_keeps_its_place_in_an_album_without_a_filename(fleet, heads):
     assert post(fleet, [text[0], *zip(heads, PHOTOS, strict=True), text[1]]) == alone(fleet)
 
 
-@pytest.mark.parametrize("head", ['name="photo"', "name=other\r\nContent-Type: IMAGE/png"])
-@pytest.mark.parametrize("content", [b"", b"Not Found"])
+@pytest.mark.parametrize(
+    ("head", "content"),
+    [
+        ('name="photo"', b"Not Found"),
+        ("name=other\r\nContent-Type: IMAGE/png", b"Not Found"),
+        ("name=other\r\nContent-Type: application/octet-stream", b""),
+    ],
+)
 def test_what_is_sent_in_a_photos_place_gets_a_refusal_there(fleet, head, content):
     parts = [(head, content), *((NAMED, photo) for photo in PHOTOS)]
     assert post(fleet, parts) == ["bad_input", *alone(fleet)]
+
+
+def test_the_empty_field_that_rails_puts_before_its_files_takes_no_place(fleet):
+    assert post(fleet, [('name="photo"', b""), *((NAMED, it) for it in PHOTOS)]) == alone(fleet)
+
+
+def test_a_form_with_no_filename_is_refused_if_a_part_may_be_a_missing_photo(fleet):
+    parts = [(f"name=photos{at}", it) for at, it in enumerate(PHOTOS)]
+    assert post(fleet, parts) == alone(fleet)
+    status, said = request(fleet, PATIENT, form(*parts, ("name=photos3", b"Not Found")), FORM)
+    assert status == 400 and "`photos3` may be a photo or not" in said["error"]
 
 
 @pytest.mark.parametrize(

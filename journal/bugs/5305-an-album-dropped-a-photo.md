@@ -11,3 +11,5 @@
 **The cost.** A binary field that is no photo now gets a `bad_input` entry, where it was ignored.
 
 **The tests.** `tests/test_forms.py`.
+
+**What the first fix got wrong.** An independent test of it found that an empty part declared as bytes was still dropped, and that the empty field which Rails puts before its files took a place. Now that type counts as a photo, and such a field does not. A form with no `filename` at all is refused if any part would be dropped, as it was in 0.6.

@@ -39,14 +39,24 @@ pub fn photos(body: &Bytes, boundary: &str, most: usize) -> Result<Vec<Bytes>, E
         ))
     })?;
     if fields.len() > 1 {
-        // Whatever is sent under a photo's name has a place among the answers, even if it is empty.
+        // Whatever is sent under a photo's name has a place among the answers. But Rails puts an empty
+        // field of that name before its files.
         let names = Vec::from_iter(fields.iter().filter(|it| it.is_file).map(|it| it.name.clone()));
-        let is_text = |field: &mut Field| !field.is_file && !names.contains(&field.name);
+        let has_filenames = fields.iter().any(|it| it.has_filename);
+        let is_text = |it: &mut Field| {
+            !it.is_file && (!names.contains(&it.name) || has_filenames && it.content.is_empty())
+        };
         for Field { name, content, .. } in fields.extract_if(.., is_text) {
             check_misplaced(&name, "in a form")?;
             if changes_the_answer(&name, content) {
                 return Err(Error::bad_input(format!(
                     "`{name}` is not read in a form; put it in the URL"
+                )));
+            }
+            // It may stand for a photo that the client could not get.
+            if !has_filenames {
+                return Err(Error::bad_input(format!(
+                    "`{name:.64}` may be a photo or not; give each photo's field a `filename`"
                 )));
             }
         }
@@ -74,6 +84,7 @@ struct Field<'a> {
     name: String,
     /// A `filename` is optional, so its type or its bytes may say so too.
     is_file: bool,
+    has_filename: bool,
     content: &'a [u8],
 }
 
@@ -112,10 +123,14 @@ fn field(part: &[u8]) -> Option<Field<'_>> {
         Some(String::from_utf8_lossy(&value[..start(value)]))
     };
     let (disposition, content) = (header("content-disposition")?, &part[length..]);
-    let is_file = parameter(&disposition, "filename").is_some()
-        || header("content-type").is_some_and(|it| after(&it, "image/").is_some())
+    let has_filename = parameter(&disposition, "filename").is_some();
+    let is_binary = |kind: &str| {
+        ["image/", "application/octet-stream"].iter().any(|it| after(kind, it).is_some())
+    };
+    let is_file = has_filename
+        || header("content-type").is_some_and(|it| is_binary(&it))
         // Every photo's format has a zero near its start, and no text has.
         || content[..start(content)].contains(&0);
     let name = parameter(&disposition, "name=").unwrap_or_default().into();
-    Some(Field { name, is_file, content })
+    Some(Field { name, is_file, has_filename, content })
 }
