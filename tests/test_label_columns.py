@@ -62,6 +62,7 @@ def test_a_file_with_one_reading_needs_no_flag(read, text, names):
         ("Paints\nred\ngreen\nblue", "paints", COLOURS),
         ("cat 500\ndog 90\ncow 40", "line", ["cat 500", "dog 90", "cow 40"]),
         ("cat 500\ndog 2000\ncow 40", "line", ["cat 500", "dog 2000", "cow 40"]),
+        ("Boeing 747\nAirbus 320\nATR 72", "line", ["Boeing 747", "Airbus 320", "ATR 72"]),
         ("label,count\n0,5923\n1,6742\n2,5958", "label", ["0", "1", "2"]),
         ("70 cat\n80 dog\n90 cow", "line", ["70 cat", "80 dog", "90 cow"]),
         ("# pets\ncat\ndog", "line", ["# pets", "cat", "dog"]),

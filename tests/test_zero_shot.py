@@ -77,6 +77,7 @@ def test_clip_chooses_between_labels_in_the_users_sentence(nodes, tmp_path, phot
         ("[1, ", [], "neither JSON nor"),
         ("cat, dog, bird", [], "one label or several"),
         ("Label\ncat\ndog", [], '"Label" could be a heading'),
+        ("Our list\nkeywords\ncat", [], '"Our list" could be a heading'),
         ("our list\nkeywords\ncat", [], '"keywords" could be a heading'),
         ("cat\ndog\nFood:\npizza", [], '"Food:" could be a heading'),
         ("german,english\nkatze,cat\nhund,dog", ["--labels-column=2"], '"english" could be a'),
