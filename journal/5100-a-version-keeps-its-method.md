@@ -9,7 +9,7 @@
 | Name another digest in new answers, so that 0.6 cannot read them | By its code, a running server then fails at the fetch and goes on offering the copy that it has. |
 | **Upgraded servers imitate the old release until `record-answers`** | Chosen. The wrong scores last until that order, and `status` asks for it. |
 
-**Which method?** Binding answers name theirs, and 0.6's name none, so they are 0.6's. Answers of 0.5 cannot say, since either release may be serving them, and a version may have none. There the precedent says. One that 0.6 wrote is 0.6's. Otherwise the first upgraded server looks at the others: it saturates only if every server of 0.5 does. With no old server left, it is right at once.
+**Which method?** Binding answers name theirs, and 0.6's name none, so they are 0.6's. Answers of 0.5 cannot say, since either release may be serving them, and a version may have none. There the precedent says. One that 0.6 wrote is 0.6's. Otherwise the first upgraded server looks at the others: it saturates only if every server of 0.5 does. With no old server left, it was right at once, which [proved wrong](bugs/5151-an-absent-server-was-forgotten.md).
 
 **New versions beside old servers.** Recording them by the old method would store wrong answers on purpose. Shutting 0.6 out of all of them would stop every rollout in a mixed fleet. So the recorder optimises the rewritten graph and the kernels' head again, and compares the operators. Only if they differ are the answers marked so that 0.6 refuses them. A trace that no machine has is not enough, since 0.6 skips the trace on the recorder's own platform, so the platform is marked too.
 

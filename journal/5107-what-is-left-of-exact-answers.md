@@ -13,7 +13,7 @@
 
 | What | Why it is still there |
 |---|---|
-| A server that is cut off from the store keeps the old scores after `record-answers`, until spot checks outvote it. | Links and epochs name a version by its digest alone. The fix is to name its answers there too, which changes the wire and was not tried. Making the command wait would only report it. |
+| A server that is cut off from the store keeps the old scores after `record-answers`, until spot checks outvote it. | Links and epochs name a version by its digest alone. [5152](bugs/5152-a-cut-off-server-kept-its-scores.md) has since mended that wherever a frontend has a server with the new scores. |
 | If the store loses a precedent while no server that follows it is running or in reach, a new server can set another. | Running servers write it back, and nothing else holds it. It would have to be in the bundle store, which servers may only read. A version that was deployed with its servers running has no such record to lose. |
 | A fleet that restarts with another ONNX Runtime or glibc serves nothing until `record-answers`. So does `up`, in silence. | A precedent that lapsed by itself would change scores with no order, beside any server that is only out of sight. `up` owns all of its servers, so it could record again. That was not reached. |
 

@@ -32,7 +32,7 @@ pub use commands::deploy::deploy;
 pub use node::{Host, Node, NodeArgs, Pushes, Served};
 pub use records::{
     Announcement, Defaults, Findings, GRACE, HeardTerms, Kind, LeaseState, Member, Model,
-    ModelSummary, Outcome, Placement, Report, Settings, Version, Withdrawn,
+    ModelSummary, Outcome, Placement, Report, Serials, Settings, Version, Withdrawn,
 };
 pub use server_link::Notice;
 pub use session::Partners;

@@ -6,7 +6,7 @@ use std::thread;
 use anyhow::Context;
 use tailcut_bundle::Bundle;
 use tailcut_core::protocol::Class;
-use tailcut_fleet::{Announcement, Findings, Partners, Pushes};
+use tailcut_fleet::{Announcement, Findings, Partners, Pushes, Serials};
 use tailcut_observe::metrics::ServerSnapshot;
 use tailcut_runtime::Provider;
 use tailcut_secure::{Acceptor, serve_strangers};
@@ -146,6 +146,10 @@ impl Handle {
 
     pub(crate) fn announce(&self, announcement: Announcement) {
         self.mailbox.post(Command::Announce(announcement.into()));
+    }
+
+    pub(crate) fn announce_serials(&self, serials: Serials) {
+        self.mailbox.post(Command::AnnounceSerials(serials));
     }
 
     /// Takes frontends' connections until it is dropped.

@@ -18,7 +18,7 @@ use std::time::{Duration, Instant};
 use tailcut_bundle::Bundle;
 use tailcut_bundle::answers::Summary;
 use tailcut_bundle::memory::{self, NoMemory};
-use tailcut_fleet::{Announcement, Findings, GRACE, Host, Partners, Pushes};
+use tailcut_fleet::{Announcement, Findings, GRACE, Host, Partners, Pushes, Serials};
 use tokio::sync::{Notify, watch};
 use tokio::time::timeout_at;
 
@@ -57,6 +57,8 @@ struct Held {
     on_trial: BTreeSet<String>,
     /// The models that frontends are not told of, since they may yet have to change.
     held_back: BTreeSet<String>,
+    /// What frontends have been told of the `models`.
+    serials: Serials,
     /// See [`Host::confirm`].
     confirmed: BTreeMap<String, Summary>,
     /// The fallbacks that are loaded and not offered, and until when.
@@ -86,6 +88,10 @@ impl Held {
         let is_copy =
             |it: &Bundle| it.digest() == bundle.digest() && it.answers() == bundle.answers();
         self.offered().iter().any(|model| is_copy(&model.bundle))
+    }
+
+    fn copy_of(&self, digest: &str) -> Option<&Bundle> {
+        self.models.iter().map(|it| &*it.bundle).find(|it| it.digest_hex() == digest)
     }
 
     fn lacks(&self, bundle: &Bundle) -> bool {
@@ -143,10 +149,27 @@ impl ModelManager {
     fn offer(&self, model: Arc<Model>) {
         let mut held = self.held.lock().unwrap();
         if held.lacks(&model.bundle) && held.wanted.contains(model.bundle.digest_hex()) {
+            self.announce_serial(&mut held, &model.bundle);
             held.models.retain(|it| it.bundle.digest() != model.bundle.digest());
             model.is_on_trial.store(held.on_trial.contains(model.bundle.digest_hex()), Relaxed);
             held.models.push(model);
             self.server.offer(held.offered());
+        }
+    }
+
+    /// Tells frontends that what we offer from now on is for the bundle's known answers. They then leave
+    /// any server that has missed a change of the scores (journal 5152).
+    fn announce_serial(&self, held: &mut Held, bundle: &Bundle) {
+        let (digest, serial) = (bundle.digest_hex(), bundle.answers().map_or(0, |it| it.serial));
+        let (mut serials, mut range) = (held.serials.clone(), serial..=serial);
+        serials.retain(|it, _| held.copy_of(it).is_some());
+        let before = serials.remove(digest).unwrap_or(0..=0);
+        if held.copy_of(digest).is_some_and(|it| arithmetic::stays_the_same(it, bundle)) {
+            range = serial.min(*before.start())..=serial.max(*before.end());
+        }
+        serials.extend((range != (0..=0)).then(|| (digest.into(), range)));
+        if std::mem::replace(&mut held.serials, serials) != held.serials {
+            self.server.announce_serials(held.serials.clone());
         }
     }
 
@@ -174,6 +197,8 @@ impl ModelManager {
         };
         if held.models.extract_if(.., is_outdated).count() > 0 {
             self.server.offer(held.offered());
+        } else if held.copy_of(bundle.digest_hex()).is_some() {
+            self.announce_serial(held, bundle);
         }
     }
 

@@ -1,15 +1,17 @@
 //! The code that all the servers of a version compute it with (journal 4150).
 
 use std::collections::BTreeMap;
+use std::mem::replace;
 use std::num::NonZeroUsize;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use tailcut_core::Role;
 
 use super::{KnownAnswers, Method};
 use crate::{Bundle, Processor};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Precedent {
     pub processor: Processor,
     /// The releases of ONNX Runtime and the C library, in words. Release 0.6 did not store them.
@@ -22,9 +24,34 @@ pub struct Precedent {
     /// It counts only if the known answers are not binding.
     #[serde(default = "of_release_0_6")]
     pub method: Method,
+    /// Release 0.6 would make another model of the file, and does not read the `method`.
+    #[serde(skip)]
+    differs_in_0_6: bool,
+    /// Only in the store, and only then. The `processor` there is one that no server of 0.6 has.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    hidden_processor: Option<Processor>,
     /// The store does not hold it yet, so no query may be answered by it.
     #[serde(skip)]
     pub is_proposal: bool,
+}
+
+impl Serialize for Precedent {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut stored = self.clone();
+        let hide = || replace(&mut stored.processor, Processor::of("release-0.7"));
+        stored.hidden_processor = self.differs_in_0_6.then(hide);
+        Self::serialize(&stored, serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Precedent {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let mut stored = Self::deserialize(deserializer)?;
+        if let Some(processor) = stored.hidden_processor.take() {
+            (stored.processor, stored.differs_in_0_6) = (processor, true);
+        }
+        Ok(stored)
+    }
 }
 
 /// Only the CPU's count. Any other device is held to the CPU's outputs on one thread.
@@ -40,7 +67,8 @@ fn of_release_0_6() -> Method {
 impl Precedent {
     pub fn of(bundle: &Bundle, answers: &KnownAnswers) -> Self {
         let (plan, method) = (answers.plan, answers.method());
-        Self { plan, method, ..Self::of_platform(bundle, answers.platform()) }
+        let differs_in_0_6 = answers.differ_in_0_6 || method == Method::Saturating;
+        Self { plan, method, differs_in_0_6, ..Self::of_platform(bundle, answers.platform()) }
     }
 
     /// Of the runtime on a platform such as `x86_64 amd avx2; L2 512 KiB; glibc 2.36; ORT ...`.
@@ -55,22 +83,34 @@ impl Precedent {
             threads: Some(threads(platform)),
             plan: None,
             method: Method::default(),
+            differs_in_0_6: false,
+            hidden_processor: None,
             is_proposal: false,
         }
     }
 
     /// What a server of the `own` platform proposes, among all the model's `servers`. It follows any of an
     /// earlier release among those that are `serving` the version, or may yet, since they cannot change.
-    pub fn proposal(bundle: &Bundle, own: &str, servers: &[String], serving: &[String]) -> Self {
+    /// If the version `predates_0_6` and none is in sight, they are taken to be machines like those that are.
+    pub fn proposal(
+        (bundle, predates_0_6): (&Bundle, bool),
+        own: &str,
+        servers: &[String],
+        serving: &[String],
+    ) -> Self {
         let of = |method| serving.iter().filter(move |it| Method::of_server(it) == method);
-        let saturates = |platform: &String| {
+        let mut of_0_5 = Vec::from_iter(of(Method::Saturating).map(String::as_str));
+        if of_0_5.is_empty() && predates_0_6 {
+            of_0_5.extend(serving.iter().map(String::as_str).chain([own]));
+        }
+        let saturates = |platform: &str| {
             Processor::of(platform).can_saturate()
                 && bundle.answers().is_none_or(|it| !it.avoids_saturation)
         };
         let of_0_6 = of(Method::OptimisedTwice).next();
         let method = if of_0_6.is_some() {
             Method::OptimisedTwice
-        } else if of(Method::Saturating).next().is_some() && of(Method::Saturating).all(saturates) {
+        } else if !of_0_5.is_empty() && of_0_5.into_iter().all(saturates) {
             Method::Saturating
         } else {
             Method::OptimisedOnce
@@ -93,6 +133,8 @@ impl Precedent {
                 .reduce(|a, b| if a == b { a } else { NonZeroUsize::MIN }),
             plan: None,
             method,
+            differs_in_0_6: false,
+            hidden_processor: None,
             is_proposal: true,
         }
     }
@@ -128,7 +170,8 @@ mod tests {
     /// By the first of these servers.
     fn proposal(servers: &[String]) -> (Method, Option<String>) {
         let bundle = Bundle::open(concat!(env!("CARGO_MANIFEST_DIR"), "/../../demo/bundles/1"));
-        let proposal = Precedent::proposal(&bundle.unwrap(), &servers[0], servers, servers);
+        let proposal =
+            Precedent::proposal((&bundle.unwrap(), false), &servers[0], servers, servers);
         (proposal.method, proposal.libraries)
     }
 

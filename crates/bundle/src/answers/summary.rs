@@ -41,7 +41,7 @@ impl Summary {
         };
         let probes = answers.answers[..COUNT].iter();
         let mut parts = Vec::from_iter(probes.map(|it| (!it.is_excused).then(|| part(it))));
-        let trace = answers.trace.filter(|_| !parts.contains(&None));
+        let trace = answers.true_trace().filter(|_| !parts.contains(&None));
         parts.push(trace.map(|it| Part::Hash(format!("{it:x}"))));
         Self(parts)
     }

@@ -84,9 +84,14 @@ fn renew(
         };
         let (place, folder) =
             (bundles::location(old.stored_in.as_deref(), address)?, tempfile::tempdir()?);
-        let Some(bundle) = record(&block_on(fetch(&place, &old, folder.path()))?)? else {
+        let Some(mut bundle) = record(&block_on(fetch(&place, &old, folder.path()))?)? else {
             return Ok("keeps its known answers");
         };
+        // Servers that loaded it with none have announced the first serial.
+        if let Some(mut first) = bundle.answers().cloned().filter(|_| old.answers.is_none()) {
+            first.serial += 1;
+            bundle = bundle.with_answers(first);
+        }
         let store_answers = async {
             let answers = BundleStore::open(&place)?.put_answers(&bundle).await?;
             let new = Version { answers, waives_answers: false, ..old.clone() };

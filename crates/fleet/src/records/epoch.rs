@@ -9,6 +9,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -34,6 +35,10 @@ const BY_NAME: u32 = 1;
 
 /// The digests of each model's live bundles.
 pub type Bundles = BTreeMap<String, BTreeSet<String>>;
+
+/// By digest, the [serials](tailcut_bundle::answers::KnownAnswers::serial) of the known answers for which a
+/// server's copy has had the same bits. A bundle that is not listed has only 0.
+pub type Serials = BTreeMap<String, RangeInclusive<u32>>;
 
 /// By digest, until when a quorum has vouched for each bundle.
 pub(crate) type Vouched = BTreeMap<String, Instant>;
@@ -131,6 +136,9 @@ pub struct Announcement {
     /// A server's address and machine, as its member record has them or soon will.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub machine: Option<(ServerId, String)>,
+    /// Servers of release 0.6 do not say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub serials: Option<Serials>,
     /// Every store that it has read, since a wipe makes another.
     #[serde(default)]
     pub(crate) stores: BTreeSet<StoreId>,
@@ -160,6 +168,10 @@ pub struct Announcement {
 impl Announcement {
     pub fn has_lease(&self) -> bool {
         self.has_lease
+    }
+
+    pub fn serials_of(&self, bundle: Digest) -> Option<RangeInclusive<u32>> {
+        Some(self.serials.as_ref()?.get(&bundle.to_string()).cloned().unwrap_or(0..=0))
     }
 
     pub fn needs_store(&self) -> bool {

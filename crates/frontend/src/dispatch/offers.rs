@@ -1,6 +1,9 @@
 //! Keeps from the core what a server offers and this frontend [may not use](Announcement::may_use).
+//!
+//! It also keeps out a copy whose scores new known answers have replaced, once any server offers the new ones.
 
 use std::collections::{HashMap, HashSet};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -20,6 +23,8 @@ pub struct Offers {
     /// Any link's offer may have changed.
     needs_review: bool,
     links: HashMap<LinkId, Offer>,
+    /// By bundle, the serial since which the newest of the permitted copies has had its scores, unless it is 0.
+    newest: HashMap<Digest, u32>,
     pub partners: Partners,
     /// The bundles whose servers all decode files.
     pub with_files: watch::Sender<HashSet<Digest>>,
@@ -33,6 +38,8 @@ struct Offer {
     lanes: u16,
     takes_files: bool,
     bundles: Vec<Digest>,
+    /// Those that the epochs allow, with their [serials](Announcement::serials_of).
+    permitted: Vec<(Digest, Option<RangeInclusive<u32>>)>,
     /// Those that the core knows of.
     usable: Vec<Digest>,
 }
@@ -44,10 +51,9 @@ impl Offers {
             Update::Serving { lanes, bundles } => {
                 let offer = self.links.entry(link).or_default();
                 (offer.load, offer.lanes, offer.bundles) = (message.load, lanes, bundles);
-                offer.review(&self.ours, &self.heard, &self.ring);
-                let message = offer.message();
+                self.review(link);
                 self.review_files();
-                Some(message)
+                Some(self.links[&link].message())
             }
             Update::Class(class) => {
                 self.links.entry(link).or_default().takes_files = class.takes_files;
@@ -62,10 +68,29 @@ impl Offers {
                     self.needs_review |= self.heard.note(&self.ours, &theirs, Instant::now());
                 }
                 offer.announcement = Some((theirs, same.map_or_else(Instant::now, |it| it.1)));
-                offer.review(&self.ours, &self.heard, &self.ring).then(|| offer.message())
+                self.review(link).then(|| self.links[&link].message())
             }
             _ => Some(message),
         }
+    }
+
+    /// Says whether the link's usable bundles have changed.
+    fn review(&mut self, link: LinkId) -> bool {
+        if self.links.entry(link).or_default().permit(&self.ours, &self.heard, &self.ring) {
+            self.needs_review |= self.find_newest();
+        }
+        self.links.entry(link).or_default().choose(&self.newest)
+    }
+
+    /// Says whether that has changed.
+    fn find_newest(&mut self) -> bool {
+        let mut newest = HashMap::new();
+        for (bundle, serials) in self.links.values().flat_map(|it| &it.permitted) {
+            if let Some(&since @ 1..) = serials.as_ref().map(RangeInclusive::start) {
+                newest.entry(*bundle).and_modify(|it| *it = since.max(*it)).or_insert(since);
+            }
+        }
+        std::mem::replace(&mut self.newest, newest) != self.newest
     }
 
     pub fn follow(&mut self, ring: Arc<Ring>) {
@@ -91,10 +116,13 @@ impl Offers {
         if !std::mem::take(&mut self.needs_review) {
             return Vec::new();
         }
-        let Self { ours, heard, ring, links, .. } = self;
-        let offers = links.iter_mut();
+        for offer in self.links.values_mut() {
+            offer.permit(&self.ours, &self.heard, &self.ring);
+        }
+        self.find_newest();
+        let offers = self.links.iter_mut();
         offers
-            .filter_map(|(link, it)| it.review(ours, heard, ring).then(|| (*link, it.message())))
+            .filter_map(|(link, it)| it.choose(&self.newest).then(|| (*link, it.message())))
             .collect()
     }
 
@@ -114,6 +142,7 @@ impl Offers {
 
     pub fn forget(&mut self, link: LinkId) {
         self.links.remove(&link);
+        self.needs_review |= !self.newest.is_empty() && self.find_newest();
         self.review_files();
     }
 
@@ -131,8 +160,8 @@ impl Offers {
 }
 
 impl Offer {
-    /// Says whether the usable bundles have changed.
-    fn review(&mut self, ours: &Announcement, heard: &HeardTerms, ring: &Ring) -> bool {
+    /// Says whether the permitted bundles have changed.
+    fn permit(&mut self, ours: &Announcement, heard: &HeardTerms, ring: &Ring) -> bool {
         let mut usable = self.bundles.clone();
         usable.retain(|&bundle| heard.allow(ours, bundle));
         if let Some((theirs, since)) = &self.announcement {
@@ -141,6 +170,17 @@ impl Offer {
             }
             usable.retain(|&bundle| ours.may_use(theirs, *since, bundle));
         }
+        let serials = |bundle| self.announcement.as_ref()?.0.serials_of(bundle);
+        let permitted = usable.into_iter().map(|it| (it, serials(it))).collect();
+        std::mem::replace(&mut self.permitted, permitted) != self.permitted
+    }
+
+    /// Says whether the usable bundles have changed.
+    fn choose(&mut self, newest: &HashMap<Digest, u32>) -> bool {
+        let current = self.permitted.iter().filter(|(bundle, serials)| {
+            serials.as_ref().is_none_or(|it| Some(it.end()) >= newest.get(bundle))
+        });
+        let usable = current.map(|it| it.0).collect();
         std::mem::replace(&mut self.usable, usable) != self.usable
     }
 

@@ -205,9 +205,7 @@ pub fn run_recorder(args: RecorderArgs) -> Result<()> {
     }
     let bundle = Bundle::open(args.bundle)?;
     let (mut answers, mut took) = record_here(&bundle, Device::ONE_CORE, limit, &|_| ())?;
-    if !bundle.is_random(Role::Model) && is_altered_by_0_6(&bundle, &answers)? {
-        answers.shut_out_release_0_6();
-    }
+    compare_with_0_6(&bundle, &mut answers)?;
     if let Ok(mut runtime) = timing::on_kernels(&bundle) {
         took = timing::of_model(&bundle, &mut runtime)?;
     } else if let count @ 1.. = dequantised_convolutions(&bundle)? {
@@ -219,6 +217,18 @@ pub fn run_recorder(args: RecorderArgs) -> Result<()> {
     let mut stdout = io::stdout();
     stdout.write_all(&(took.as_nanos() as u64).to_le_bytes())?;
     Ok(stdout.write_all(&answers.to_bytes()).and_then(|()| stdout.flush())?)
+}
+
+/// Shuts that release out of the `answers` if it would make another model of the file.
+pub fn compare_with_0_6(bundle: &Bundle, answers: &mut KnownAnswers) -> Result<()> {
+    let is_as_given = answers.method() == Method::OptimisedOnce;
+    if is_as_given
+        && !bundle.is_random(Role::Model)
+        && is_altered_by_0_6(&bundle.clone().with_method(answers.method()), answers)?
+    {
+        answers.shut_out_release_0_6();
+    }
+    Ok(())
 }
 
 /// The runtime's own quantiser writes signed activations by default, and it cannot fuse all of those.

@@ -19,7 +19,7 @@ use tailcut_bundle::Bundle;
 use tailcut_core::{Code, Role, SizeId};
 use tailcut_photo::{PhotoError, decode_job};
 use tailcut_runtime::crew::Elastic;
-use tailcut_runtime::recorder::record_here;
+use tailcut_runtime::recorder::{compare_with_0_6, record_here};
 use tailcut_runtime::{CodeReader, CodeSeal, Device, Interrupter, Provider, Runtime, allowance};
 
 use super::channel::{Buffer, Channel};
@@ -154,7 +154,10 @@ fn record(
         let may_hang = role.is_some_and(|it| bundle.graph(it).may_hang);
         _ = server.send(&Progress::Running { may_hang }, &[]);
     };
-    let (answers, _) = record_here(&bundle, order.device, limit, &announce)?;
+    let (mut answers, _) = record_here(&bundle, order.device, limit, &announce)?;
+    if order.may_set_precedent {
+        compare_with_0_6(&bundle, &mut answers)?;
+    }
     Ok(out.write_all(&answers.to_bytes())?)
 }
 

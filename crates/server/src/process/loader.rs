@@ -116,6 +116,7 @@ impl Loader {
             dir: bundle.dir().into(),
             files: bundle.held().keys().cloned().collect(),
             digest: bundle.digest_hex().into(),
+            may_set_precedent: bundle.precedent().is_some_and(|it| it.is_proposal),
             device,
             libraries: libraries()?,
             processor: job.processor.clone(),

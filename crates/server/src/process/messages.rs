@@ -25,6 +25,8 @@ pub struct Load {
     pub method: Method,
     /// The model may be admitted for its plan, and so must not be left to the runtime.
     pub needs_kernels: bool,
+    /// The answers that it records may become the version's precedent.
+    pub may_set_precedent: bool,
     /// Whether answers that were recorded on a sound machine will hold the model to the very bits.
     pub has_exact_answers: bool,
     /// If set, it only records known answers, in the last of the files that come with this, and ends.

@@ -52,7 +52,7 @@ impl Precedents {
         let known = self.0.borrow().get(&key).cloned();
         let precedent = match known {
             Some(known) => known,
-            None => agree(context, (&key, bundle), platform, &load).await?,
+            None => agree(context, (version, bundle), platform, &load).await?,
         };
         self.0.send_modify(|it| _ = it.insert(key, precedent.clone()));
         load(precedent).await
@@ -94,12 +94,12 @@ impl Precedents {
 /// The store's precedent. If it has none, this server loads the bundle by the proposal, and sets one.
 async fn agree<Loaded: Future<Output = Result<()>>>(
     context: &Context,
-    (key, bundle): (&str, &Bundle),
+    (version, bundle): (&Version, &Bundle),
     platform: &str,
     load: &impl Fn(Precedent) -> Loaded,
 ) -> Result<Precedent> {
     let (store, mut seen) = (&*context.session.store, (None, Instant::now()));
-    let (mut tried, mut loaded) = (None, Ok(()));
+    let (key, mut tried, mut loaded) = (&key(version), None, Ok(()));
     let swap =
         async |old: Option<&str>, new: &str| store.swap(Section::Reports, key, old, new).await;
     loop {
@@ -132,7 +132,7 @@ async fn agree<Loaded: Future<Output = Result<()>>>(
             continue;
         }
         // Servers may have come or gone during our load.
-        let proposal = Some(proposal_for(store, bundle, platform).await?);
+        let proposal = Some(proposal_for(store, (version, bundle), platform).await?);
         let is_as_tried = proposal == tried;
         let next = if is_as_tried && loaded.is_ok() {
             let set = context.host.findings().borrow().precedents.get(bundle.digest_hex()).cloned();
@@ -151,11 +151,21 @@ async fn agree<Loaded: Future<Output = Result<()>>>(
     }
 }
 
-async fn proposal_for(store: &dyn Store, bundle: &Bundle, platform: &str) -> Result<Precedent> {
+async fn proposal_for(
+    store: &dyn Store,
+    (version, bundle): (&Version, &Bundle),
+    platform: &str,
+) -> Result<Precedent> {
     let (mut nodes, model) = (Report::list(store).await?, &bundle.manifest().model);
     let servers = Report::platforms_of(model, &nodes);
     nodes.retain(|it| it.problems.get(bundle.digest_hex()).is_none_or(|it| !it.fatal));
-    Ok(Precedent::proposal(bundle, platform, &servers, &Report::platforms_of(model, &nodes)))
+    let predates_0_6 = bundle.answers().map_or(!version.waives_answers, |it| !it.are_binding);
+    Ok(Precedent::proposal(
+        (bundle, predates_0_6),
+        platform,
+        &servers,
+        &Report::platforms_of(model, &nodes),
+    ))
 }
 
 /// Returns the one that holds, which is ours if the store had none.
