@@ -218,16 +218,17 @@ def gated_in_int8(net, largest_weight=127):
 IN_INT8 = [residual_in_int8, mobile_in_int8, gated_in_int8]
 
 
-def wholly_in_int8(path, build=mobile_in_int8):
+def wholly_in_int8(path, build=mobile_in_int8, largest_weight=127):
     """Its classifier is in int8 too, so the kernels leave nothing to the runtime."""
     net = Network(28, 28)
-    int8 = Int8(net, 127)
-    pooled = build(net)
+    int8 = Int8(net, largest_weight)
+    pooled = build(net, largest_weight=largest_weight)
     if build is mobile_in_int8:
         # Its mean of floats gives way to one of bytes.
         pooled = net.add("GlobalAveragePool", net.nodes.pop().input[0])
     x = int8.rounded(net.add("Flatten", int8.rounded(pooled, 0.02, 120)), 0.02, 120)
-    weights = np.int8(net.random.integers(-127, 128, (10, net.channels[x])))
+    shape = 10, net.channels[x]
+    weights = np.int8(net.random.integers(-largest_weight, largest_weight + 1, shape))
     weights = net.add("DequantizeLinear", weights, np.float32(0.01), np.int8(0))
     net.nodes.append(helper.make_node("Gemm", [x, weights], ["scores"], transB=1))
     ports = [("image", [1, *net.shape]), ("scores", [1, 10])]

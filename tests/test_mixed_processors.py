@@ -135,7 +135,8 @@ def another_release(nodes) -> dict[str, str]:
 @pytest.mark.parametrize("release", [TAILCUT, PREVIOUS, OLDEST], ids=["0.6", "0.5", "0.3"])
 @pytest.mark.parametrize("build", [mobile_in_int8, residual_in_int8])
 def test_any_server_joins_late_if_our_kernels_run_the_whole_model(nodes, build, release):
-    model = wholly_in_int8(nodes.folder / "net.onnx", build)
+    # An earlier release's version keeps any sums that saturated, and our kernels have none.
+    model = wholly_in_int8(nodes.folder / "net.onnx", build, 127 if release == TAILCUT else 63)
     nodes.run("deploy", model, "--mean=128", "--std=64", program=built(Path(release)))
     images = np.float32(np.random.default_rng(0).normal(0, 1, [5, 3, 28, 28]))
     kinds = [on(nodes, it) for it in [processors.OWN, processors.AVX2]] + [another_release(nodes)]
