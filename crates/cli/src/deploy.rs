@@ -50,7 +50,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let found = answers::find(&args.deploy.address(), &bundle)?;
     let (bundle, took) = match &found.stored {
         Some(stored) if found.is_kept => {
-            args.answers.check_kept(stored).map(|()| (bundle, None))?
+            args.answers.check_kept(stored)?;
+            // Once a server has it, `status` gives its time.
+            (bundle, (!found.is_loaded).then(|| args.answers.time(stored)).flatten())
         }
         stored => args.answers.record(bundle, stored.as_ref(), &found.servers, &mut notes)?,
     };

@@ -129,6 +129,8 @@ pub struct Found {
     /// Whether it keeps those, since to deploy it again must not change its scores. It does unless
     /// no server has loaded the version, and one says that a faulty machine may have recorded them.
     pub is_kept: bool,
+    /// By any server.
+    pub is_loaded: bool,
     /// The platforms of its servers.
     pub servers: Vec<String>,
 }
@@ -157,9 +159,14 @@ pub fn find(address: &Address, bundle: &Bundle) -> Result<Found> {
                 .get(digest)
                 .is_some_and(|it| it.reason.contains(KnownAnswers::ONE_IS_FAULTY))
         });
-        let is_kept =
-            stored.is_some() && (!is_refused || servers().any(|it| it.loaded.contains(digest)));
-        Ok(Found { stored, is_kept, servers: Report::platforms_of(&manifest.model, &nodes) })
+        let is_loaded = servers().any(|it| it.loaded.contains(digest));
+        let is_kept = stored.is_some() && (!is_refused || is_loaded);
+        Ok(Found {
+            stored,
+            is_kept,
+            is_loaded,
+            servers: Report::platforms_of(&manifest.model, &nodes),
+        })
     })
 }
 

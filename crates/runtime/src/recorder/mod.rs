@@ -88,6 +88,11 @@ impl Args {
         self.recorder.record(stored.unwrap_or(&bundle), servers, notes)
     }
 
+    /// The time of one inference, if this machine can run the model. No answers are kept.
+    pub fn time(&self, stored: &Bundle) -> Option<Duration> {
+        self.record(stored.clone(), None, &[], &mut Vec::new()).ok()?.1
+    }
+
     /// For a version that keeps the known answers which it has `stored`, and so its scores.
     pub fn check_kept(&self, stored: &Bundle) -> Result<()> {
         let (kept, manifest) = (stored.answers().and_then(asked_for), stored.manifest());
