@@ -1,5 +1,6 @@
 """What clients get once servers are known to differ, whatever is restarted or restored."""
 
+import json
 import shutil
 from collections import Counter
 from contextlib import suppress
@@ -174,3 +175,20 @@ def test_an_address_that_moves_has_its_new_machines_fences(nodes, moved):
     relay.server = server.ready()["address"]
     assert set(ask_until(linked.is_set, "a link", frontend) + ask(frontend, times=9)) == {"right"}
     assert runs(server) == 0 and "out of service" not in server.log.read_text()
+
+
+def test_a_machine_does_not_clear_itself_at_a_new_frontend_while_its_rival_is_away(nodes):
+    wrong = [start(nodes, "bad", Meddler(by=99)) for _ in range(2)]
+    sound, first = [start(nodes, "sound") for _ in range(2)], nodes.frontend()
+    wait_for_links(first, 4)
+
+    def are_all_disputed() -> bool:
+        stored = (it.read_text() for it in nodes.folder.glob("store/suspects/*fences*"))
+        accusations = (json.loads(it).get("accusations", {"open": []})["open"] for it in stored)
+        return len({it["server"] for each in accusations for it in each}) == 4
+
+    ask_until(are_all_disputed, "a tie", first)
+    stop(*sound), kill(first)
+    before, second = sum(map(runs, wrong)), nodes.frontend()
+    seen = ask_until(lambda: sum(map(runs, wrong)) >= before + 4, "two votes", second)
+    assert set(seen + ask(second, times=5)) == {"unavailable"}

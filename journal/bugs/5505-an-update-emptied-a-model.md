@@ -11,3 +11,5 @@
 **Test.** `test_a_server_is_not_ready_while_it_refuses_a_model_that_another_has`.
 
 **Cost.** A server that is meant to lack a model stays unready until that model is placed elsewhere. Such a server reads the fleet's reports every 30 s.
+
+**What the first fix left.** It counted only a load that failed. An independent test at `49754370` emptied a model with new servers that lacked its mount. A fetch that has failed now counts too (`test_a_server_is_not_ready_while_it_cannot_fetch_a_model_that_another_has`). One that hangs still does not.

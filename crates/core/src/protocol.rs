@@ -305,6 +305,10 @@ impl RecheckId {
         Self(u64::from(random) << 32 | u64::from((input.0 >> 1) as u32))
     }
 
+    pub fn shares_its_input_with(self, other: Self) -> bool {
+        self.0 as u32 == other.0 as u32
+    }
+
     pub(crate) fn is_for(self, input: Fingerprint) -> bool {
         self == Self::new((self.0 >> 32) as u32, input)
     }

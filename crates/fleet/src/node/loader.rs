@@ -142,7 +142,7 @@ impl Loader {
             }
             // Readiness goes by the report, so a first load has not ended until that has its refusal.
             if let Some(_counted) = counted {
-                let has_it = |report: &Report| report.refused().any(|it| *it == version.digest);
+                let has_it = |report: &Report| report.problems.contains_key(&version.digest);
                 _ = self.context.report.subscribe().wait_for(has_it).await;
             }
             sleep(wait).await;

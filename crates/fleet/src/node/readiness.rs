@@ -23,18 +23,18 @@ pub async fn become_ready(context: Arc<Context>) {
     let mut report = context.report.subscribe();
     while let Some(digest) = refused_only_here(&context).await {
         tracing::warn!("not ready, as other servers hold bundle {digest}; see `tailcut status`");
-        let has_passed = report.wait_for(|it| it.refused().all(|it| *it != digest));
+        let has_passed = report.wait_for(|it| !it.problems.contains_key(&digest));
         _ = timeout(jittered(LOOK_AGAIN_AFTER), has_passed).await;
     }
 }
 
-/// A bundle that this server cannot load and another has, so that replacing all servers with its like
+/// A bundle that this server cannot fetch or load and another has, so that replacing all servers with its like
 /// would lose that model. One that nobody can load must not hold up the update that may mend it.
 async fn refused_only_here(context: &Context) -> Option<String> {
     let ours = context.report.borrow().clone();
-    let first = ours.refused().next().filter(|_| ours.is_server())?;
+    let first = ours.problems.keys().next().filter(|_| ours.is_server())?;
     let Ok(fleet) = Report::list(&*context.session.store).await else { return Some(first.clone()) };
     let is_held =
         |digest: &&String| fleet.iter().any(|it| it.is_server() && it.loaded.contains(*digest));
-    ours.refused().find(is_held).cloned()
+    ours.problems.keys().find(is_held).cloned()
 }

@@ -326,6 +326,7 @@ impl FenceList {
             recorded,
             lifted: self.lifted.clone(),
             accused,
+            between_machines: self.accusations.between_machines(),
             cleared,
             unlike: Vec::new(),
         }

@@ -246,11 +246,6 @@ impl Report {
         self.joining && self.life.is_none() && self.epochs.is_empty()
     }
 
-    /// The bundles that it has fetched and cannot load.
-    pub(crate) fn refused(&self) -> impl Iterator<Item = &String> {
-        self.problems.iter().filter(|(_, problem)| problem.fatal).map(|(digest, _)| digest)
-    }
-
     pub(crate) fn is_server(&self) -> bool {
         self.member.kind == Kind::Server
     }

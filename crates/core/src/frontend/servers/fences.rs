@@ -53,6 +53,8 @@ pub struct Fences {
     pub lifted: Vec<RecheckId>,
     /// The rechecks that have not ended. The first server that is listed for each is the one to examine.
     pub accused: Vec<Accused>,
+    /// Those of them whose input is disputed by another machine too, which may have left.
+    pub between_machines: Vec<RecheckId>,
     pub cleared: Vec<RecheckId>,
     /// Sound servers of release 0.5 that would give a bundle other scores than its other servers do.
     pub unlike: Vec<Culprit>,

@@ -94,6 +94,14 @@ impl Accusations {
         fleet.iter().filter(|it| Some(&it.name) != predecessor).cloned().collect()
     }
 
+    pub(super) fn between_machines(&self) -> Vec<RecheckId> {
+        let has_rival = |own: &&Accusation| {
+            let is_rival = |it: &Accusation| it.machine != own.machine && it.bundle == own.bundle;
+            self.open.iter().any(|it| it.id.shares_its_input_with(own.id) && is_rival(it))
+        };
+        self.open.iter().filter(has_rival).map(|it| it.id).collect()
+    }
+
     pub(super) fn apply(&self, fleet: &[Member]) -> Vec<Accused> {
         let mut accused = Vec::new();
         for it @ &Accusation { id, bundle, verdict, .. } in &self.open {

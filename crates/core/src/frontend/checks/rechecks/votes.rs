@@ -78,8 +78,11 @@ impl<C: Code> Rechecks<C> {
     /// in a dispute with another.
     fn is_credible(&self, servers: &Servers, case: &Case<C>, output: &C::Output) -> bool {
         let (bundle, giving) = (case.code.digest(), || case.giving(output));
-        let mut machines = self.pending.iter().filter(|it| it.concerns(case)).map(|it| it.machine);
-        let is_within_one = machines.next().is_none_or(|first| machines.all(|it| it == first));
+        let parties = || self.pending.iter().filter(|it| it.concerns(case));
+        let mut machines = parties().map(|it| it.machine);
+        // A frontend that has taken the dispute over knows only the parties that it can reach.
+        let is_within_one = machines.next().is_none_or(|first| machines.all(|it| it == first))
+            && !parties().any(|it| servers.fences().between_machines.contains(&it.record.id));
         !giving().any(|server| self.sides.is_disputed(Culprit { server, bundle }))
             || !servers.are_on_one_machine(giving())
             || giving().count() > 1 && is_within_one
