@@ -12,7 +12,7 @@ import pytest
 
 from clients import INFER, json_request, request
 from fleets import DEMO_BUNDLE, wait_until
-from relays import RECHECK, Meddler, WrongOnLabels
+from relays import RECHECK, RUN, Meddler, WrongOnLabels
 from wrong_servers import (
     ask,
     ask_until,
@@ -178,7 +178,15 @@ def test_an_address_that_moves_has_its_new_machines_fences(nodes, moved):
 
 
 def test_a_machine_does_not_clear_itself_at_a_new_frontend_while_its_rival_is_away(nodes):
-    wrong = [start(nodes, "bad", Meddler(by=99)) for _ in range(2)]
+    jobs = []
+
+    class Counting(Meddler):
+        def to_server(self, frame: bytes) -> bytes:
+            jobs.append(frame[0] == RUN)
+            return frame
+
+    for _ in range(2):
+        start(nodes, "bad", Counting(by=99))
     sound, first = [start(nodes, "sound") for _ in range(2)], nodes.frontend()
     wait_for_links(first, 4)
 
@@ -189,6 +197,9 @@ def test_a_machine_does_not_clear_itself_at_a_new_frontend_while_its_rival_is_aw
 
     ask_until(are_all_disputed, "a tie", first)
     stop(*sound), kill(first)
-    before, second = sum(map(runs, wrong)), nodes.frontend()
-    seen = ask_until(lambda: sum(map(runs, wrong)) >= before + 4, "two votes", second)
+    second = nodes.frontend()
+    seen = ask(second)
+    jobs.clear()
+    # Each vote has a job on both servers, and is taken again only if it has settled nothing.
+    wait_until(lambda: sum(jobs) >= 6, "several votes")
     assert set(seen + ask(second, times=5)) == {"unavailable"}
