@@ -178,7 +178,7 @@ def test_a_wipe_is_not_taken_for_an_undeploy_or_for_a_change_of_placement(nodes,
     assert ["of fashion" in server.log.read_text() for server in servers] == [False, True] * 3
     wait_for_answers_of(DEMO_BUNDLE, fleet, images)
 
-    nodes.run("undeploy", "fashion", "--force")
+    nodes.run("undeploy", "fashion", "--force", "--forget-absent")
     wait_until(lambda: not any("fashion" in it["epochs"] for it in reports()), "them to let go")
 
 

@@ -200,6 +200,7 @@ def test_nodes_that_nobody_reaches_do_not_serve_what_was_undeployed(nodes, image
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing is left that names them")
 def test_nodes_that_are_cut_off_from_a_store_that_is_wiped_are_not_forgotten(nodes, images):
+    """A folder that was wiped looks like a new one. For etcd, see `test_forgotten_nodes.py`."""
     nodes.run("deploy", DEMO_BUNDLE)
     _, fleet = island(nodes)
     with cut_off(nodes):

@@ -9,7 +9,7 @@ use tailcut_secure::Dialer;
 use tokio::time::{Instant, sleep};
 
 use crate::processes::{Process, Processes, with_partners, without_outvoted};
-use crate::records::{CommandMemory, Contents, GRACE, Kind, Member, Report, VOTE_TERM};
+use crate::records::{CommandMemory, Contents, GRACE, Kind, Member, Reconciler, Report, VOTE_TERM};
 use crate::server_link::{Reply, push};
 use crate::status::warnings;
 use crate::store::Store;
@@ -19,6 +19,10 @@ const PATIENCE: Duration = Duration::from_secs(5);
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// A server looks for what it should let go a few times in each [`GRACE`].
 const LETTING_GO: Duration = Duration::from_millis(500);
+
+/// Nodes only read the bundle store, so nothing can name those that a wipe has lost.
+pub const LOST_NODES: &str = "etcd was wiped, and knows only the nodes that have reached it since, \
+                              so any that are cut off from it may serve on unseen";
 
 /// What an order has put an end to, of one model.
 #[derive(Clone, Copy, PartialEq)]
@@ -101,6 +105,8 @@ pub struct Unconfirmed {
     answering: Vec<Member>,
     /// These have a lease, and may still have what was withdrawn.
     behind: Vec<Member>,
+    /// So may [nodes that nothing names](LOST_NODES).
+    has_unknown: bool,
 }
 
 impl Unconfirmed {
@@ -113,6 +119,13 @@ impl Unconfirmed {
     /// Fails if any may be answering. `how` says in what way their answers would be out of date.
     pub fn ensure_none(&self, how: &str) -> Result<()> {
         let Some(names) = self.names() else {
+            ensure!(
+                !self.has_unknown,
+                "the order is stored and the rest of the fleet follows it, but {LOST_NODES}, and go \
+                 on answering {how}\n\
+                 hint: once `tailcut status` lists every node that is running, the work is done: run \
+                 this again with `--forget-absent`"
+            );
             if let Some(names) = warnings::names_of(self.behind.iter()) {
                 eprintln!(
                     "warning: for all we know it still runs on {names}, which cannot answer from it \
@@ -192,6 +205,15 @@ pub async fn confirm(
             Err(error) => tracing::debug!("cannot sweep the records of the dead: {error:#}"),
             Ok(()) => {}
         }
+        let mut has_unknown = now.contents.has_lost_nodes();
+        if has_unknown && are_down {
+            Reconciler::again(store).write_off_lost_nodes().await?;
+            has_unknown = false;
+        } else if has_unknown && ended == Ended::Terms {
+            // Scripts that set a fleet up give its defaults again, and must get through a recovery.
+            eprintln!("warning: {LOST_NODES}, by the old settings");
+            has_unknown = false;
+        }
         if relies_on_servers && unconfirmed.is_empty() {
             let relies_on_votes = !now.unconfirmed(&processes, &unheard).is_empty();
             sleep(GRACE + LETTING_GO + VOTE_TERM * u32::from(relies_on_votes)).await;
@@ -199,7 +221,7 @@ pub async fn confirm(
         let node = |it: &Process| it.record.node.clone();
         let behind = unheard.into_iter().filter(|it| is_present(it) && ended != Ended::Terms);
         let answering = unconfirmed.into_iter().map(node).collect();
-        return Ok(Unconfirmed { answering, behind: behind.map(node).collect() });
+        return Ok(Unconfirmed { answering, behind: behind.map(node).collect(), has_unknown });
     }
 }
 

@@ -1,5 +1,6 @@
 //! Sees that a command builds on every confirmed order, and that what it reports is in the bundle store.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow, ensure};
@@ -76,15 +77,20 @@ pub async fn run<T>(
     if is_withdrawal {
         (reconciler.patience, reconciler.records) = (URGENT_PATIENCE, false);
     }
-    match catch_up(&reconciler).await {
+    let overruled = match catch_up(&reconciler).await {
         Err(error) if !(is_withdrawal && error.is::<LedgerError>()) => return Err(refusal(error)),
-        _ => {}
-    }
+        Err(error) if !LedgerError::is_outage(&error) => {
+            reconciler.overruled_models().await.unwrap_or_default()
+        }
+        _ => BTreeSet::new(),
+    };
     let found = Contents::read(store).await?;
     // etcd may be wiped while the command runs.
     reconciler.location = found.ledger_location().or(reconciler.location);
     reconciler.patience = if is_withdrawal { TIME_TO_RECORD } else { Ledger::PATIENCE };
-    let command = CommandMemory::new(&found, is_withdrawal).during(command);
+    let mut memory = CommandMemory::new(&found, is_withdrawal);
+    memory.overruled = overruled;
+    let command = memory.during(command);
     let result;
     (result, reconciler.remembered) = recording_steps(store, command).await;
     reconciler.records = true;

@@ -7,6 +7,7 @@ use super::common::block_on;
 use super::durable::{catch_up, follow_bundles};
 use crate::records::{Contents, FenceList, Ledger, LedgerError, Reconciled, Reconciler, StoreId};
 use crate::store::StoreArgs;
+use crate::withdrawal::LOST_NODES;
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -20,6 +21,11 @@ pub struct Args {
     /// The id ends the name of their file in the bundle store
     #[arg(long, value_name = "ID", value_parser = |it: &str| StoreId::from_hex(it))]
     from: Option<StoreId>,
+    /// After a wipe of etcd, `status` lists every node that is running, so confirm withdrawals again
+    // Off, as a node that is cut off leaves no trace in a wiped etcd, and goes on serving. Use it as
+    // the last step of a recovery, once you have counted the nodes (journal 5250).
+    #[arg(long)]
+    forget_absent: bool,
     #[command(flatten)]
     store: StoreArgs,
 }
@@ -36,6 +42,10 @@ pub fn run(args: Args) -> Result<()> {
         if let Some(id) = args.from {
             reconciler.claim(id).await?;
         }
+        if args.restored {
+            // The restore may draw another id, which names another copy. Until then we may only read it.
+            let _ = FenceList::reconcile(&*store, Ledger::PATIENCE).await;
+        }
         if args.restored && reconciler.restore().await? {
             eprintln!(
                 "note: the etcd that this backup came from may still be in use elsewhere, so its \
@@ -44,7 +54,7 @@ pub fn run(args: Args) -> Result<()> {
         }
         let ledger = catch_up_or_begin_anew(&reconciler).await?.ledger;
         let now = Contents::read(&*store).await?;
-        let Some((ledger, key)) = ledger.zip(now.key) else {
+        let Some((ledger, key)) = ledger.zip(now.key.as_ref()) else {
             bail!(
                 "etcd is empty, and no orders of its own were found\n\
                  hint: name the bundle store with `--bundle-store`, and check the `/NAME` in `--store`"
@@ -61,6 +71,14 @@ pub fn run(args: Args) -> Result<()> {
         FenceList::reconcile(&*store, Ledger::PATIENCE).await?;
         if let Some(why) = now.damage.values().next() {
             eprintln!("warning: the bundle store has no copy to mend this with: {why}");
+        }
+        if args.forget_absent {
+            reconciler.write_off_lost_nodes().await?;
+        } else if now.has_lost_nodes() {
+            eprintln!(
+                "note: {LOST_NODES}; once `tailcut status` lists every node that is running, run \
+                 `tailcut sync --forget-absent`, or no withdrawal will be confirmed"
+            );
         }
         println!("etcd and `{}` hold the same orders", ledger.path(key.id()));
         follow_bundles(&*store).await;

@@ -33,8 +33,9 @@ pub struct Follower {
     loader: Arc<Loader>,
     view: View,
     loads: Loads,
-    /// By digest, the tasks that keep in the cache what a withdrawal would load.
-    fallbacks: BTreeMap<String, JoinSet<()>>,
+    /// The tasks that keep in the cache what a withdrawal would load. A version may get other known
+    /// answers or another place, so its digest is not enough.
+    fallbacks: Vec<(Version, JoinSet<()>)>,
     /// By model.
     served: BTreeMap<String, Served>,
     /// At a frontend, every model that it has served. Their queries are refused until it does again.
@@ -205,7 +206,8 @@ impl Follower {
         let here = self.models().filter(|model| self.holds(model));
         let keep = |version: &Version| {
             let start = || JoinSet::from_iter([self.loader.clone().keep_cached(version.clone())]);
-            (version.digest.clone(), before.remove(&version.digest).unwrap_or_else(start))
+            let running = before.extract_if(.., |it| it.0 == *version).next();
+            running.unwrap_or_else(|| (version.clone(), start()))
         };
         self.fallbacks = here.filter_map(Model::way_back).map(keep).collect();
     }

@@ -4,7 +4,7 @@
 //! holds would pass for the outcome.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -35,12 +35,15 @@ pub struct CommandMemory {
     ledger: Option<String>,
     /// By model, its own last order, or else the state in which it found that.
     orders: BTreeMap<String, Order>,
+    /// As in [`Reconciler::overruled_models`]. A withdrawal would choose what serves by an old record.
+    pub overruled: BTreeSet<String>,
 }
 
 impl CommandMemory {
     pub fn new(found: &Contents, is_withdrawal: bool) -> Self {
         let orders = found.orders().map(|it| (it.name.clone(), it)).collect();
-        Self { is_withdrawal, ledger: found.ledger_location().map(str::to_owned), orders }
+        let ledger = found.ledger_location().map(str::to_owned);
+        Self { is_withdrawal, ledger, orders, overruled: BTreeSet::new() }
     }
 
     /// Runs the command, and also returns each model's last order.
@@ -59,6 +62,12 @@ impl CommandMemory {
 
     /// A reading of the store that has all that this command knows of the model.
     pub async fn read(store: &dyn Store, model: &str) -> Result<Snapshot> {
+        ensure!(
+            !MEMORY.try_with(|it| it.borrow().overruled.contains(model)).unwrap_or(false),
+            "this etcd lacks orders on `{model}` that another cluster gave, so it cannot tell what \
+             serves, and no order was given\n\
+             hint: run `tailcut sync`, which says how to choose between the two, and then this again"
+        );
         let recall = |it: &RefCell<Self>| {
             let Self { ledger, orders, .. } = &*it.borrow();
             Some((orders.get(model)?.clone(), ledger.clone()))

@@ -28,6 +28,9 @@ pub(crate) struct LedgerKey {
     /// The bundle store that had the ledger before, until that sends its readers on.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub left: Option<String>,
+    /// A wipe took etcd's records of the nodes, and no operator has said since that all are back or down.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_lost_nodes: bool,
 }
 
 impl LedgerKey {
@@ -145,10 +148,13 @@ impl Contents {
 
     /// Whether etcd may lack confirmed orders: it has had another leader, or is another cluster.
     pub fn may_lack_orders(&self) -> bool {
-        self.election.is_some_and(|now| {
-            now.may_have_lost_writes()
-                || self.last_order().is_some_and(|it| it.election.cluster != now.cluster)
-        })
+        self.election.is_some_and(|it| it.may_have_lost_writes()) || self.is_from_another_cluster()
+    }
+
+    /// Whether its last order was given on another cluster of etcd, as a restored backup's was.
+    pub fn is_from_another_cluster(&self) -> bool {
+        let both = self.election.zip(self.last_order());
+        both.is_some_and(|(now, last)| last.election.cluster != now.cluster)
     }
 
     /// As in [`LedgerKey::restored_at`].
@@ -166,6 +172,11 @@ impl Contents {
 
     pub fn is_being_refilled(&self) -> bool {
         self.ledger.as_ref().is_some_and(|it| it.refills)
+    }
+
+    /// As in [`LedgerKey::has_lost_nodes`].
+    pub fn has_lost_nodes(&self) -> bool {
+        self.ledger.as_ref().is_some_and(|it| it.has_lost_nodes)
     }
 
     pub fn serials_of(&self, model: &str) -> Serials {

@@ -4,11 +4,15 @@
 //! folder that is not mounted. So none of this is inferred: a command says it, and etcd's
 //! [`LedgerKey`] records it. Only an etcd that is empty has nothing to lose, and is refilled unasked.
 
-use std::time::Duration;
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
 
 use super::contents::{Claim, Contents, LedgerKey};
+use super::copies::Copy;
+use super::fences::FenceList;
 use super::ledger::{Alias, Ledger, LedgerError, Recorded};
 use super::reconcile::{Reading, Reconciler};
 use super::store_key::{Signed, Signer, StoreId, StoreKey};
@@ -60,12 +64,14 @@ impl Reconciler<'_> {
             let key = StoreKey::of_store(id, Some(&old)).after(recorded.latest_serial());
             let key = key.with_token(self.store.admin_token())?;
             if is_copy {
+                ledger.add_copy(Copy { store: id, of: old.id(), at: key.order }).await?;
                 ledger.begin(id).await?;
             }
             let restored = LedgerKey {
                 location: ledger.location,
                 claim: Some(Claim::of(contents, key.order)),
                 restored_at: key.order,
+                has_lost_nodes: contents.has_lost_nodes(),
                 ..LedgerKey::default()
             };
             if self.write_keys(&now, &key, Some(&restored)).await? {
@@ -107,7 +113,8 @@ impl Reconciler<'_> {
             return Ok(false);
         };
         let ledger = self.ledger_in(location, &now);
-        if now.versions_in(location).next().is_none() {
+        // On a restored backup, running nodes would put back the orders that it was meant to undo.
+        if now.versions_in(location).next().is_none() || now.is_from_another_cluster() {
             return Ok(false);
         }
         ledger.check_place(&now).await?;
@@ -137,7 +144,8 @@ impl Reconciler<'_> {
             let left = left.filter(|it| it != location).or(old.left.clone());
             let moved = LedgerKey { location: location.into(), left, ..old };
             if self.write_keys(&now, &key, Some(&moved)).await? {
-                return self.run().await.map(drop);
+                self.run().await?;
+                return FenceList::reconcile(self.store, self.patience).await;
             }
         }
     }
@@ -185,20 +193,77 @@ impl Reconciler<'_> {
              afresh, delete that file",
             ledger.path(id)
         );
+        // The fleet has left this cluster for one at other addresses, where it may be running.
+        let is_told = self.is_command && self.store_id.is_some();
+        let has_left = !is_told
+            && ledger.has_owned(&recorded)
+            && self.stands_in(&ledger, &recorded).await? == Some(false);
+        if has_left {
+            ledger.check_owner(&recorded, id)?;
+        }
         let at = key.clone().after(recorded.latest_serial()).order;
         let (location, claim) = (ledger.location, Some(Claim::of(contents, at)));
-        let refilling = LedgerKey { location, refills: true, claim, ..LedgerKey::default() };
+        let (refills, has_lost_nodes) = (true, true);
+        let refilling =
+            LedgerKey { location, refills, has_lost_nodes, claim, ..LedgerKey::default() };
         self.write_keys(now, &key, Some(&refilling)).await.map(|_| true)
     }
 
-    /// The store that was on this cluster, unless a restored copy has stood at its address since.
+    /// On the operator's word that the nodes which [a wipe lost](LedgerKey::has_lost_nodes) are back or down.
+    pub async fn write_off_lost_nodes(&self) -> Result<()> {
+        loop {
+            let now = self.read().await?;
+            let lost = now.contents.ledger.clone().filter(|it| it.has_lost_nodes);
+            let Some((old, key)) = lost.zip(now.contents.key.as_ref()) else { return Ok(()) };
+            self.write_keys(&now, key, Some(&LedgerKey { has_lost_nodes: false, ..old })).await?;
+        }
+    }
+
+    /// The store that was on this cluster, unless another may have taken its place since.
     async fn store_before_wipe(&self, ledger: &Ledger, now: &Contents) -> Result<Option<StoreId>> {
         let on_this_etcd = Alias::OnEtcd(now.election.unwrap_or_default().cluster);
         let Some(ours) = ledger.find(on_this_etcd).await? else { return Ok(None) };
         let is_replaced = ledger.find(Alias::Latest).await?.is_some_and(|latest| {
             latest.store != ours.store && !latest.addresses.is_disjoint(&self.store.addresses())
         });
-        Ok((!is_replaced).then_some(ours.store))
+        let copies = ledger.copies().await?;
+        let mut has_heir = false;
+        if !copies.since(ours.store, 0).is_empty() {
+            let last = self.last_orders(ledger, [ours.store].into()).await?;
+            let later = copies.since(ours.store, last.first().map_or(0, |it| it.1));
+            has_heir = !self.last_orders(ledger, later).await?.is_empty();
+        }
+        Ok((!is_replaced && !has_heir).then_some(ours.store))
+    }
+
+    /// Those of the `stores` that have orders beside this ledger, with their last serials, latest first.
+    async fn last_orders(
+        &self,
+        beside: &Ledger,
+        stores: BTreeSet<StoreId>,
+    ) -> Result<Vec<(StoreId, u64)>> {
+        let (mut found, nothing) = (Vec::new(), Contents::default());
+        for store in stores {
+            let mut ledger = self.ledger_in(&beside.location, &nothing);
+            let recorded = ledger.read(&StoreKey::of_store(store, None), &nothing).await?;
+            found.extend((!recorded.is_empty()).then(|| (store, recorded.latest_serial())));
+        }
+        found.sort_by_key(|it| Reverse(it.1));
+        Ok(found)
+    }
+
+    /// The models on which nodes follow the ledger, since our cluster began as a copy and lacks orders.
+    pub async fn overruled_models(&self) -> Result<BTreeSet<String>> {
+        let now = self.read().await?.contents;
+        let Some((key, location)) = now.key.clone().zip(now.ledger_location()) else {
+            return Ok(BTreeSet::new());
+        };
+        let mut ledger = self.ledger_in(location, &now);
+        let recorded = ledger.read(&key, &now).await?;
+        let is_copy =
+            !ledger.has_owned(&recorded) && ledger.check_owner(&recorded, key.id()).is_err();
+        let [lacking, _] = recorded.beyond(&now, &[key]);
+        Ok(lacking.into_iter().filter(|_| is_copy).map(|it| it.name).collect())
     }
 
     /// Before a store begins its ledger. It may have taken the place of one whose orders are there.
@@ -214,21 +279,39 @@ impl Reconciler<'_> {
         else {
             return Ok(());
         };
-        let (place, nothing) = (&ledger.location, Contents::default());
-        let key = StoreKey::of_store(other.store, None);
-        if self.ledger_in(place, &nothing).read(&key, &nothing).await?.is_empty() {
-            return Ok(());
+        let (place, copies) = (&ledger.location, ledger.copies().await?);
+        let stores =
+            if now.is_blank() { copies.family_of(other.store) } else { [other.store].into() };
+        let found = self.last_orders(ledger, stores).await?;
+        let Some(&(store, _)) = found.first() else { return Ok(()) };
+        if found.len() > 1 {
+            let now_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64;
+            let line = |&(store, serial): &(StoreId, u64)| {
+                let what = if copies.is_copy(store) { "a restored backup" } else { "the original" };
+                let (id, minutes) = (hex::encode(store), now_ms.saturating_sub(serial) / 60_000);
+                format!(
+                    "\n  {what}, last changed {minutes} min ago: \
+                     `tailcut sync --bundle-store {place} --from {id}`"
+                )
+            };
+            bail!(LedgerError::Untrusted(format!(
+                "`{place}` has the orders of a fleet and of its restored backups, and nothing shows \
+                 whether those took its place or were only tried\n\
+                 hint: bring back the one that was in use:{}",
+                String::from_iter(found.iter().rev().map(line))
+            )));
         }
         let (whose, first) = match alias {
             Alias::Latest => ("a store on another cluster of etcd", ""),
             Alias::OnEtcd(_) => ("a store that this etcd had before", "wipe etcd and "),
         };
-        let at = other.addresses.first().map(|it| format!(", at {it}")).unwrap_or_default();
+        let at = other.addresses.first().filter(|_| store == other.store);
+        let at = at.map(|it| format!(", at {it}")).unwrap_or_default();
         bail!(LedgerError::Untrusted(format!(
             "`{place}` has the orders of {whose}{at}\n\
              hint: to get them back, {first}run `tailcut sync --bundle-store {place} --from {}`; if \
              they are another fleet's or are not wanted, delete `{}` there",
-            hex::encode(other.store),
+            hex::encode(store),
             ledger.alias_name(alias)
         )))
     }

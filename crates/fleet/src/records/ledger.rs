@@ -15,6 +15,7 @@ use tokio::time::{sleep, timeout};
 
 use super::checksum::Checksum;
 use super::contents::{Claim, Contents};
+use super::copies::{Copies, Copy};
 use super::order::{Clusters, Order};
 use super::store_key::{Signed, Signer, StoreId, StoreKey};
 use crate::backoff::jittered;
@@ -265,10 +266,15 @@ impl Ledger {
         Ok(())
     }
 
+    /// Whether these orders have ever belonged to our cluster of etcd.
+    pub fn has_owned(&self, recorded: &Recorded) -> bool {
+        recorded.orders().any(|it| it.clusters.contains(self.etcd.cluster))
+    }
+
     /// Fails if another cluster has taken these orders over from ours, and has gone another way. Either
     /// may be the one that the fleet needs, so nodes take neither's word.
     pub fn check_not_replaced(&self, recorded: &Recorded, now: &Contents) -> Result<()> {
-        let was_ours = recorded.orders().any(|it| it.clusters.contains(self.etcd.cluster));
+        let was_ours = self.has_owned(recorded);
         match recorded.orders().find(|it| was_ours && now.has_lost(it)) {
             Some(order) => self.check_owner(recorded, order.store),
             None => Ok(()),
@@ -382,6 +388,21 @@ impl Ledger {
 
     pub async fn find(&self, alias: Alias) -> Result<Option<Sighting>> {
         self.get(&self.alias_name(alias), |it| Checksum::FIELD.read::<Signed>(it)?.read()).await
+    }
+
+    fn copies_name(&self) -> String {
+        format!("orders.{}.copies", self.fleet)
+    }
+
+    pub async fn copies(&self) -> Result<Copies> {
+        Ok(self.get(&self.copies_name(), |it| Checksum::FIELD.read(it)).await?.unwrap_or_default())
+    }
+
+    pub async fn add_copy(&self, copy: Copy) -> Result<()> {
+        let mut copies = self.copies().await?;
+        copies.add(copy);
+        let json = Checksum::FIELD.write(&copies)?;
+        self.call("write", async |files| files.put(&self.copies_name(), json.into()).await).await
     }
 
     /// Lets the store be [found](Self::find) after a wipe. That also shows that we may write here.

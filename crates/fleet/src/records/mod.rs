@@ -4,6 +4,7 @@ pub mod cells;
 pub(crate) mod checksum;
 mod command_memory;
 mod contents;
+mod copies;
 mod counts;
 mod epoch;
 mod fences;

@@ -1,0 +1,154 @@
+"""A fleet has been restored, copied or moved, and then loses etcd or gives an order."""
+
+import re
+
+import pytest
+
+from etcd import Etcd
+from fleets import DEMO_BUNDLE, SECOND, copy_of, wait_until
+from open_bugs import final_check, open_bug
+from test_commands import models
+from test_ledger_homes import NEW_TOKEN, ledger_of, spare_from_the_backup, stored, versions
+from test_lost_fences import fence_a_machine_and_stop
+from test_lost_orders import on_empty_etcd
+from wrong_servers import fences
+
+
+def sync(nodes, *flags, check=True):
+    return nodes.run("sync", f"--bundle-store={nodes.folder}/bundles", *flags, check=check)
+
+
+def choices(nodes) -> dict[str, str]:
+    """The ids that a refused `sync` offers, by what it calls them."""
+    refused = sync(nodes, check=False)
+    assert refused.returncode
+    return dict(re.findall(r"(?m)^  ([\w ]+),.* --from (\w+)", refused.stderr))
+
+
+def wipe(nodes):
+    nodes.etcd.backup.unlink(missing_ok=True)
+    nodes.etcd.lose_data()
+
+
+def use_an_empty_etcd_elsewhere(nodes):
+    nodes.etcd = nodes.enter_context(Etcd(nodes.folder / "elsewhere"))
+    nodes.environment["TAILCUT_STORE"] = nodes.etcd.address
+
+
+def try_a_backup_that_lacks_version_2(nodes):
+    """Returns the spare's file of orders."""
+    stored(nodes, DEMO_BUNDLE)
+    nodes.etcd.back_up()
+    nodes.run("deploy", SECOND)
+    said = nodes.run("sync", "--restored", spare_from_the_backup(nodes)).stdout
+    return nodes.folder / re.search(r"bundles/orders\.[\w.]+", said)[0]
+
+
+def test_a_wiped_etcd_is_not_refilled_from_a_ledger_that_may_have_an_heir(nodes):
+    try_a_backup_that_lacks_version_2(nodes)
+    wipe(nodes)
+    sync(nodes, "--from", choices(nodes)["a restored backup"])
+    assert versions(nodes) == "1"
+
+
+@pytest.mark.parametrize("sign", ["a later order", "the copy is deleted"])
+def test_it_is_once_the_copy_is_known_to_have_been_a_trial(nodes, sign):
+    spare = try_a_backup_that_lacks_version_2(nodes)
+    if sign == "a later order":
+        nodes.run("configure", "fashion", "--most-rebuilt=0")
+    else:
+        spare.unlink()
+    wipe(nodes)
+    sync(nodes)
+    assert versions(nodes) == "12"
+
+
+def test_a_trial_does_not_hide_the_live_orders_from_a_new_etcd(nodes):
+    spare = try_a_backup_that_lacks_version_2(nodes)
+    use_an_empty_etcd_elsewhere(nodes)
+    live = choices(nodes)["the original"]
+    spare.unlink()
+    assert f"--from {live}" in sync(nodes, check=False).stderr
+    sync(nodes, "--from", live)
+    assert versions(nodes) == "12"
+
+
+def test_an_etcd_that_the_fleet_has_left_does_not_take_the_orders_back_when_it_is_wiped(nodes):
+    stored(nodes, DEMO_BUNDLE)
+    old = nodes.etcd
+    use_an_empty_etcd_elsewhere(nodes)
+    store = re.search(r"--from (\w+)", sync(nodes, check=False).stderr)[1]
+    sync(nodes, "--from", store)
+    nodes.run("deploy", SECOND)
+    old.lose_data()
+    assert sync(nodes, f"--store={old.address}", check=False).returncode
+    nodes.run("configure", "fashion", "--most-rebuilt=0")
+    sync(nodes, f"--store={old.address}", "--from", store)
+    assert versions(nodes, f"--store={old.address}") == "12"
+
+
+def test_no_rollback_goes_by_a_record_that_the_ledger_overrules(nodes):
+    stored(nodes, DEMO_BUNDLE, SECOND, copy_of(SECOND, nodes.folder / "3", version="3"))
+    nodes.server().ready()
+    nodes.run("rollout", "start", "2", "--hold-s=0")
+    nodes.etcd.back_up()
+    nodes.run("undeploy", "fashion/1")
+    nodes.run("rollout", "start", "3", "--hold-s=0")
+    nodes.etcd.lose_data(NEW_TOKEN)
+    refused = nodes.run("rollout", "rollback", check=False)
+    assert refused.returncode and "no order was given" in refused.stderr
+    sync(nodes, "--from", re.search(r"--from (\w+)", sync(nodes, check=False).stderr)[1])
+    assert models(nodes)[0]["current"] == "3" and versions(nodes) == "23"
+
+
+def test_plain_sync_begins_no_ledger_for_a_restored_backup(nodes):
+    stored(nodes, DEMO_BUNDLE)
+    nodes.etcd.back_up()
+    ledger_of(nodes).unlink()
+    nodes.etcd.lose_data(NEW_TOKEN)
+    refused = nodes.run("sync", check=False)
+    assert refused.returncode and "sync --restored" in refused.stderr
+    nodes.run("sync", "--restored")
+
+
+@open_bug("a bundle store that lacks the ledger says nothing of where that is")
+def test_a_deploy_to_a_second_bundle_store_finds_the_orders_after_a_wipe(nodes):
+    stored(nodes, DEMO_BUNDLE)
+    deploy = ["deploy", SECOND, "--if-new", f"--bundle-store={nodes.folder}/second"]
+    nodes.run(*deploy)
+    wipe(nodes)
+    done = nodes.run(*deploy, check=False)
+    final_check(done.returncode or versions(nodes) == "12", versions(nodes))
+
+
+def test_fences_move_with_the_orders(nodes):
+    fence_a_machine_and_stop(nodes)
+    moved = f"--bundle-store={nodes.folder}/moved"
+    nodes.run("deploy", DEMO_BUNDLE, moved)
+    wipe(nodes)
+    nodes.run("sync", moved)
+    assert list(fences(nodes)) == ["bad"]
+
+
+def test_a_restore_at_other_addresses_keeps_the_fences_that_its_backup_lacks(nodes):
+    fence_a_machine_and_stop(nodes)
+    assert nodes.etcd.control("del", "--prefix", "/tailcut/suspects/fences").stdout.strip() == "1"
+    nodes.etcd.back_up()
+    nodes.environment["TAILCUT_STORE"] = spare_from_the_backup(nodes).removeprefix("--store=")
+    nodes.run("sync", "--restored")
+    assert list(fences(nodes)) == ["bad"]
+
+
+def test_known_answers_that_are_recorded_later_are_kept_for_a_rollback_too(nodes):
+    on_empty_etcd(nodes)
+    bundles = f"--bundle-store={nodes.folder}/bundles"
+    nodes.run("deploy", DEMO_BUNDLE, bundles, "--no-known-answers")
+    nodes.run("deploy", SECOND)
+    (first := nodes.server()).ready()
+    nodes.run("rollout", "start", "2", "--hold-s=0")
+    first.process.terminate()
+    first.process.wait()
+    nodes.server(f"--cache={nodes.folder}/empty").ready()
+    wait_until(lambda: len(list(nodes.folder.glob("empty/*/model.onnx"))) == 2, "the way back")
+    nodes.run("record-answers", "fashion/1")
+    wait_until(lambda: len(list(nodes.folder.glob("empty/*/*answers*"))) == 2, "its answers")
