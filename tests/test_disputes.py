@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import time
 from collections import Counter
 from contextlib import suppress
 from http.client import HTTPException
@@ -182,7 +183,7 @@ def test_a_machine_does_not_clear_itself_at_a_new_frontend_while_its_rival_is_aw
 
     class Counting(Meddler):
         def to_server(self, frame: bytes) -> bytes:
-            jobs.append(frame[0] == RUN)
+            jobs.extend([time.monotonic()] * (frame[0] == RUN))
             return frame
 
     for _ in range(2):
@@ -200,6 +201,7 @@ def test_a_machine_does_not_clear_itself_at_a_new_frontend_while_its_rival_is_aw
     second = nodes.frontend()
     seen = ask(second)
     jobs.clear()
-    # Each vote has a job on both servers, and is taken again only if it has settled nothing.
-    wait_until(lambda: sum(jobs) >= 6, "several votes")
-    assert set(seen + ask(second, times=5)) == {"unavailable"}
+    # Votes go on for seconds only if they settle nothing.
+    wait_until(lambda: jobs and jobs[-1] - jobs[0] > 2, "several votes")
+    seen += ask(second)
+    assert set(seen) == {"unavailable"}
