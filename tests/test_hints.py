@@ -98,9 +98,14 @@ def test_hints_lead_from_a_slow_model_to_a_promoted_one_in_int8(
     failed, said = paste(hinted(said, "tune").replace("PHOTOS", str(photos)), may_fail=True)
     if failed:
         _, said = paste(hinted(said, "tune"))
-    said = "".join(paste(line)[1] for line in re.findall(r"^  (tailcut .*)", said, re.MULTILINE))
+    deploy, rollout, *rest = re.findall(r"^  (tailcut .*)", said, re.MULTILINE)
+    # `deploy` offers a mirror in place of this one.
+    assert rollout.startswith("tailcut rollout start int8-")
+    _, said = paste(deploy)
     with traffic(frontend, sorted(x for x in photos.rglob("*") if x.is_file())):
         mirror_and_promote(paste, said, store)
+    for line in rest:
+        paste(line)
     [model] = json.loads(nodes.run("status", "--json").stdout)["models"]
     assert model["current"].startswith("int8-") and not model["rollout"]
 
