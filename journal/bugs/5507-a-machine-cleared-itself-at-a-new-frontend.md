@@ -11,3 +11,9 @@
 **Test.** `test_a_machine_does_not_clear_itself_at_a_new_frontend_while_its_rival_is_away`.
 
 **Cost.** If the machine that stays is the sound one, it answers nothing until another joins or you run `unfence`. That was already so without a restart.
+
+## A machine that left during a vote
+
+That test failed once in twenty runs, and the cause was a second bug. A server whose machine is not known counts as a machine of its own. So when a machine of two servers left during a vote, the outputs that it had given became two votes against one. If it was the wrong machine, it was cleared and the sound one was outvoted.
+
+A vote now drops the outputs of servers that have left. `the_servers_of_a_machine_that_leaves_during_a_vote_are_no_majority` has the machine leave at each of 15 moments, and failed at the third.

@@ -75,6 +75,29 @@ fn two_machines_that_differ_tie_whatever_their_sizes_and_though_one_leaves() {
 }
 
 #[test]
+fn the_servers_of_a_machine_that_leaves_during_a_vote_are_no_majority() {
+    let is_wrong = |server, _| server < 2;
+    for answered in 1..16 {
+        let h = &mut fleet_on(&["a1", "a1", "a2", "a2"]);
+        serve(h, 1000, is_wrong);
+        for turn in 0..answered + 8 {
+            if turn == answered {
+                list(h, &[(2, "a2"), (3, "a2")], Fences::default());
+            }
+            let give_up_at = h.now_ms() + 6000;
+            while h.sent.is_empty() && h.now_ms() < give_up_at {
+                h.run_until(h.now_ms() + 10, &[]);
+            }
+            if let Some(sent) = h.sent.pop() {
+                let output = sent.job.input * (1 + i64::from(is_wrong(sent.server, 0)));
+                h.reply(&sent, sent.job.bundle, output);
+            }
+        }
+        assert_eq!(h.contradicted, [0; 0], "{answered}");
+    }
+}
+
+#[test]
 fn another_machine_at_its_address_serves_and_does_not_clear_an_outvoted_server() {
     let (h, _) = &mut contradicted(5, Some(CPU), ODD);
     let with = |more: &[(usize, &'static str)]| {

@@ -48,6 +48,8 @@ impl<C: Code> Rechecks<C> {
 
     /// Ends a vote, or else asks one more server.
     pub(super) fn pursue<T>(&mut self, cx: &mut Context<C, T>, mut case: Case<C>, now: Time) {
+        // The machine of a server that has left is no longer known, so each would pass for one of its own.
+        case.answers.retain(|it| cx.servers.find(it.0.server).is_some());
         let panel = Panel::new(&case, &cx.servers);
         if let Some(agreed) = panel.agreed().filter(|it| self.is_credible(&cx.servers, &case, it)) {
             return self.settle(cx, &case, agreed, now);
