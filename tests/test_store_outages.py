@@ -3,6 +3,7 @@
 import os
 import signal
 import time
+from pathlib import Path
 
 import pytest
 
@@ -97,6 +98,12 @@ def test_a_node_that_is_killed_during_an_outage_fails_no_order(nodes, killed):
         nodes.run(*UNDEPLOY)
 
 
+def has_unread_bytes(port: str) -> bool:
+    rows = map(str.split, Path("/proc/net/tcp").read_text().splitlines())
+    queues = (row[4] for row in rows if row[2:4] == [f"0100007F:{int(port):04X}", "01"])
+    return any(int(it.replace(":", ""), 16) for it in queues)
+
+
 def test_nor_does_a_server_that_is_killed_before_it_joins(nodes):
     deploy(nodes)
     port = nodes.server().ready()["address"].split(":")[1]
@@ -105,6 +112,8 @@ def test_nor_does_a_server_that_is_killed_before_it_joins(nodes):
     with slow_fetches(nodes):
         server = start_elsewhere(nodes, "server", "--listen=127.0.0.1:0")
         server.wait_for_log("cannot load")
+        # A process that dies with bytes unread resets its links, and a firewall could do that too.
+        wait_until(lambda: not has_unread_bytes(port), "the frontend to read all")
         for pid in [server.process.pid, *far.pids("frontends")]:
             os.kill(pid, signal.SIGKILL)
     nodes.run(*UNDEPLOY)
