@@ -33,6 +33,7 @@ Begin with [the lessons](LESSONS.md), which fit on a page. If you read only thre
 | There is a store and no controller, and a rollout is data | [10](010-a-store-and-no-controller.md), [11](011-rollouts-are-data.md) |
 | The end of a link with the later epoch decides what may answer | [1240](1240-one-rule-withdraws-a-version.md) |
 | Each order is also written to the bundle store | [3000](3000-orders-in-the-bundle-store.md) |
+| A restore is said, and never inferred | [5210](5210-a-restore-is-said.md) |
 | A canary is judged by pausing it | [3200](3200-a-canary-is-judged-by-pausing-it.md) |
 | A large fleet is divided into cells | [1520](1520-ten-thousand-nodes.md) |
 | A server checks itself, and a machine that stays wrong is fenced | [150](150-a-server-judges-itself.md), [1220](1220-known-answers.md), [1200](1200-fences-in-place-of-verdicts.md) |
@@ -62,6 +63,18 @@ New entries go here, in order.
 - [4620](4620-tasks-cycles-and-names.md) Tasks, cycles and names
 - [4621](4621-where-the-lines-went.md) Where 12,000 lines went
 - [4660](4660-the-promises-checked-before-0.6.md) The promises, checked before release 0.6
+- [5010](5010-what-a-frontend-forgets.md) What a frontend forgets
+- [5100](5100-a-version-keeps-its-method.md) A version keeps its method until one order
+- [5107](5107-what-is-left-of-exact-answers.md) What is left of exact answers
+- [5210](5210-a-restore-is-said.md) A restore is said, and a ledger has one etcd and one place
+- [5300](5300-evidence-is-about-machines.md) Evidence is about machines
+- [5310](5310-failed-inputs-travel-on-the-links.md) Failed inputs travel on the links
+- [5320](5320-an-idle-fleet-checks-more.md) An idle fleet checks more of its answers
+- [5400](5400-labels-with-one-reading.md) Labels with one reading
+- [5401](5401-which-damaged-photos-are-valid.md) Which damaged photos are valid
+- [5600](5600-an-independent-check-of-the-tests.md) An independent check of the tests
+- [5650](5650-an-independent-check-of-changed-tests.md) An independent check of changed tests
+- [5700](5700-the-known-bugs-of-0.6.md) The known bugs of 0.6, row by row
 
 ## The job
 - [01](001-the-main-job.md) The main job, the main number, and the shape of the system

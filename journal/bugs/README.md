@@ -755,3 +755,69 @@ Each entry says how a bug showed, what caused it and how it was mended. [The jou
 - [4690](4690-answers-waited-for-a-window-probe.md) Answers waited in the kernel for a window probe
 - [4680](4680-a-renamed-server-counted-twice.md) A renamed server counted twice, so its machine was not fenced whole
 - [4703](4703-a-flooded-frontend-answers-little.md) A flooded frontend answers little, in release 0.5 too (open)
+
+## Since release 0.6
+- [5000](5000-the-parity-models-output-left-as-exact.md) The parity model's output left as exact
+- [5001](5001-patient-queries-were-rebuilt-at-once.md) Patient queries were rebuilt at once
+- [5002](5002-a-brief-fault-lasted-for-minutes.md) A brief fault lasted for minutes
+- [5003](5003-many-priorities-stalled-a-frontend.md) Many priorities stalled a frontend
+- [5004](5004-frontends-never-found-a-models-servers.md) Frontends never found a model's servers
+- [5005](5005-spot-checks-kept-long-background-jobs-from-ending.md) Spot checks kept long background jobs from ending
+- [5101](5101-a-graph-was-optimised-twice.md) A graph was optimised twice
+- [5102](5102-sums-saturated-with-no-rounding.md) Sums saturated in a model with no rounding
+- [5103](5103-an-upgrade-gave-two-exact-answers.md) An upgrade gave two exact answers
+- [5104](5104-commands-dropped-the-arithmetic.md) Commands dropped a version's arithmetic
+- [5105](5105-every-server-read-the-whole-fleet.md) Every server read the whole fleet
+- [5106](5106-a-precedent-was-too-easily-moved.md) A precedent was too easily moved
+- [5108](5108-threads-gave-a-second-answer.md) Threads gave a second answer
+- [5109](5109-fp16-ports-lost-their-rounding.md) FP16 ports lost their rounding
+- [5150](5150-a-precedent-let-release-0-6-in.md) A precedent let release 0.6 in
+- [5151](5151-an-absent-server-was-forgotten.md) An absent server of 0.5 was forgotten
+- [5152](5152-a-cut-off-server-kept-its-scores.md) A cut-off server kept the scores that `record-answers` had replaced
+- [5153](5153-a-second-deploy-gave-no-time.md) A second `deploy` gave no time
+- [5200](5200-record-answers-undid-other-commands.md) `record-answers` undid the commands beside it
+- [5201](5201-a-spare-etcd-took-the-live-fleet-back.md) Trying a backup on a spare etcd took the live fleet back to it
+- [5202](5202-a-missing-ledger-passed-for-an-empty-one.md) A missing ledger passed for an empty one
+- [5203](5203-a-rollback-waited-for-other-things.md) A rollback waited for a hung folder, for room in etcd, or behind another
+- [5204](5204-a-command-reported-an-old-disks-outcome.md) A command reported an old disk's outcome as its own
+- [5205](5205-orders-that-had-one-sound-copy.md) Orders that had one sound copy
+- [5250](5250-a-wipe-hid-nodes-from-a-withdrawal.md) A withdrawal was confirmed while nodes that a wipe had lost served on
+- [5251](5251-a-withdrawn-version-answers-while-the-other-loads.md) A withdrawn version answers while the other loads
+- [5252](5252-an-empty-etcd-took-the-wrong-orders.md) An empty etcd took the wrong fleet's orders
+- [5253](5253-a-rollback-went-by-an-overruled-record.md) A rollback went by a record that the ledger overruled
+- [5254](5254-fences-stayed-behind.md) The fences stayed behind when the ledger moved or got a new id
+- [5255](5255-the-way-back-lacked-new-answers.md) The cached way back lacked answers that were recorded later
+- [5256](5256-plain-sync-undid-a-whole-restore.md) Plain `sync` undid a restore of both stores
+- [5301](5301-a-wrong-machine-checked-itself.md) A wrong machine checked itself, or outvoted a sound one
+- [5302](5302-a-sound-machine-cleared-another.md) A sound machine cleared another's name
+- [5303](5303-wrong-labels-passed-if-the-floats-agreed.md) Wrong labels passed if the floats agreed
+- [5304](5304-three-resets-fenced-a-server.md) Three lost connections fenced a server
+- [5305](5305-an-album-dropped-a-photo.md) An album dropped a photo that had no `filename`
+- [5306](5306-half-of-a-large-fleet-was-a-quorum.md) Half of a large fleet was a quorum
+- [5311](5311-failing-inputs-filled-etcd.md) Failing inputs filled etcd, and most were never told
+- [5312](5312-a-mirror-spread-an-input-that-hangs.md) A mirror took an input that hangs to every backend
+- [5330](5330-a-wipe-lifted-every-fence.md) A wipe of etcd lifted every fence
+- [5340](5340-copytruncate-dropped-lines.md) `copytruncate` dropped lines of a busy audit log
+- [5410](5410-labels-from-a-guessed-column-or-order.md) Labels from a guessed column or order
+- [5411](5411-a-heics-padding-and-unset-memory.md) A HEIC's padding and unset memory
+- [5412](5412-invalid-jpegs-and-webps-were-answered.md) Invalid JPEGs and WebPs were answered
+- [5413](5413-shrinking-hid-damage.md) Shrinking hid damage, and raised on sound photos
+- [5414](5414-confidence-from-memorised-photos.md) Confidence from memorised photos
+- [5415](5415-train-named-a-model-otherwise.md) `train` named a model otherwise
+- [5416](5416-survey-counted-replaced-servers.md) `survey` counted replaced servers twice
+- [5417](5417-eval-took-months-for-classes.md) `eval` took months for classes
+- [5418](5418-two-folders-replaced-each-others-tags.md) Two folders replaced each other's tags
+- [5419](5419-a-resumed-run-dropped-its-checkpoint.md) A resumed run dropped its checkpoint
+- [5420](5420-a-model-in-a-bucket-took-anothers-weights.md) A model in a bucket took another's weights
+- [5421](5421-tag-stopped-for-one-url-or-a-slow-listing.md) `tag` stopped for one URL, or for a throttled listing
+- [5422](5422-the-python-client-guessed-60-ms.md) The Python client guessed 60 ms
+- [5423](5423-tunes-commands-took-a-model-down.md) `tune`'s commands took a model down
+- [5424](5424-train-measured-saturated-sums.md) `train` measured saturated sums
+- [5500](5500-two-releases-misread-each-others-jobs.md) Two releases misread each other's jobs
+- [5501](5501-a-rollback-needed-the-bundle-store.md) A rollback needed the bundle store, or room for two versions
+- [5502](5502-one-link-held-up-by-its-own-calls.md) A proxy's one link was held up by its own calls
+- [5503](5503-tests-froze-a-server-at-random.md) Tests froze a server at random
+- [5504](5504-a-wide-job-shut-others-out.md) A job on several lanes shut others out
+- [5505](5505-an-update-emptied-a-model.md) A rolling update took a model off every server
+- [5506](5506-a-heading-became-a-label.md) A heading became one of CLIP's labels
+- [5507](5507-a-machine-cleared-itself-at-a-new-frontend.md) A wrong machine cleared itself at a new frontend

@@ -1,0 +1,107 @@
+# 5700. The known bugs of 0.6, row by row
+
+An independent review listed the bugs of `db498c4a` by cause, with a reproduction for most. This is what has become of each row, and of what independent tests have found since. Rows such as RW11 were already admitted in our own documents. A number is an entry of this journal or of [its bugs](bugs/README.md). [The README](../README.md#known-issues) lists what is open.
+
+"No fix" means that the entry argues that none is possible, and "not reached" that no fix was built.
+
+## The tests
+
+| Row | What | State | Entries |
+|---|---|---|---|
+| T1 | Tests froze a server at random | Fixed | 5503, 5600 |
+| T2 | Tests fail without AVX-512, or without git's history | The known causes are fixed. Some files ran on an imitation of AVX2, and the whole suite has run neither so nor on a real one | 5107, 5424, 5500 |
+| T3 | Tests that were loosened, or fail at times | Each was checked, and some restored. Two still pass if any of several tries does | 5600, 5650 |
+
+## Lost data
+
+| Row | What | State | Entries |
+|---|---|---|---|
+| L1 | A spare etcd takes the live fleet back; restores are undone | Fixed, with RL1. RL3 now fails and loses nothing. RL7: no fix | 5201, 5210, 5252, 5256 |
+| L2 | Commands undo each other, or drop a version's arithmetic | Fixed | 5104, 5200 |
+| L3 | The ledger's place is guessed | Fixed, with a removed ledger (RL6). An older ledger put back: no fix | 5202 |
+| L4 | One copy of fences, and of some orders | Fixed, with RL2 and RL8. RW11 is fixed for a wipe of etcd, and not reached for an old disk. RL4, RL5, RL9, RL10: no fix | 5205, 5210, 5250, 5254, 5330 |
+| L5 | The audit log, `tag` and `train` | Fixed, but for a `copytruncate` that stalls for a minute, and lines that 0.6's `tag` wrote | 5340, 5418, 5419 |
+
+## Wrong answers
+
+| Row | What | State | Entries |
+|---|---|---|---|
+| W1 | The parity model's output leaves as exact | Fixed | 5000 |
+| W2 | A graph is optimised twice | Fixed. A stored version changes at `record-answers` | 5100, 5101 |
+| W3 | Arithmetic is shared on trust | Fixed, with RW3 to RW6 and RW31. RW16: no fix. **RW17: not reached** | 4150, 5102, 5107, 5108, 5109 |
+| W4 | A rollback does not take effect | Fixed, with RC8 and RC19. RD35 stays, since stopping at once would lose queries. RW10 is unchanged | 5203, 5251, 5255, 5501 |
+| W5 | Wrong servers stay | Fixed, and RW12 for idle fleets. RW8, RW28 and RC25 to RC27: no fix | 5107, 5300 to 5304, 5320, 5507 |
+| W6 | An album drops a photo | Fixed | 5305 |
+| W7 | Classes get other names | Fixed, with RW21. RW20 and RW22: no fix, so one reproduction still shows | 5400, 5410, 5506 |
+| W8 | Reconstructions mislead | Fixed. RW26 stays between cells and between releases. RW24: no fix for the first ones, and a quicker test was not tried | 5001, 5310, 5311, 5414 |
+| W9 | A command reports an old disk's outcome | Fixed, with RC44 | 5204 |
+| W10 | The model gets other pixels | Fixed, with RW2, RW14 and RW15. Versions of 0.5 keep libheif's colours (RW19), and premultiplied alpha was not reached | 5401, 5411 to 5413 |
+| W11 | Two exact answers in an upgrade | Fixed, with RW1. RW7: no fix. **RW18, and fleets of 0.5 on several kinds of processor: not reached** | 5100, 5103, 5107, 5150, 5151 |
+| W12 | `train`, `survey`, `eval` and the mirror | Fixed | 4301, 5415 to 5417 |
+| Others | RW9 and RW30 are behind flags. RW23, RW25 and RW27 have no fix. RW13 is fixed for invalid files. RW29 is fixed on etcd | RW32 and RW33 were not reached | 5107, 5201, 5401 |
+
+## Outages, and the rest
+
+| Row | What | State | Entries |
+|---|---|---|---|
+| C1 | A brief fault lasts | Fixed. Full memory and killed loaders are not simulated | 5002, 5010 |
+| C2 | A model's servers are never found | Fixed | 5004 |
+| C3 | Costs that grow with the fleet | Fixed. RC9: no fix. RC45: not reached | 5105, 5306, 5310, 5311 |
+| C4 | Many priorities | Fixed | 5003 |
+| C5, C6, C8, C10, C12 | Albums, limits, canaries, needless refusals, leftovers | Not reached | |
+| C7 | A passing fault in a load | A damaged precedent is fixed. The rest: not reached | 5106 |
+| C9 | The ledger stops fleets | `umask` and accents are fixed. The rest: not reached | 5203 |
+| C11 | Ordinary files are refused | Its three reproductions are fixed. RC33 and RC35 to RC39: not reached | 5305, 5413, 5415 |
+| X1 to X4, D1 to D4, S1 | Security, the other promises, deadlines at the limits | Not reached | |
+
+Most rows that were not reached have no expected failure yet.
+
+## What independent tests found since
+
+Three tests at `bcf0bbb2` made 23 finds, nearly all in work that was never released. Three more then tried the fixes, and made 22. **The latest fixes, 5150 to 5153, 5250 to 5256, 5506 and 5507, have had no such test.**
+
+| Find | State | Entries |
+|---|---|---|
+| 0.6 and this code misread each other's jobs | Fixed | 5500 |
+| An upgrade overwrote precedents, and shut out older servers | Fixed | 5103 |
+| A model in a bucket took another's weights | Fixed | 5420 |
+| A HEIC with a lost slice was answered | Fixed | 5411 |
+| A proxy's one link was held up, in four ways | Fixed | 5502 |
+| A job on several lanes shut others out, in three ways | Fixed | 5504 |
+| A mirror spread an input that hangs | Fixed | 5312 |
+| A rolling update emptied a model, in two ways | Fixed | 5505 |
+| One odd server took a version | Fixed | 5106 |
+| `tag` stopped, in two ways; the Python client guessed a deadline; `tune`'s commands; `--refill` | Fixed | 5200, 5421 to 5423 |
+| A server that was cut off kept its scores through `record-answers` | Fixed if the frontend has another server. **Open otherwise** | 5152 |
+| After a change of ONNX Runtime, a rollback or a restore fails, and `up` waits | The rollback's hint is fixed. The rest: not reached | 5106, 5107 |
+| The fixes for labels, `survey` and forms broke six cases | Fixed | 5305, 5410, 5416, 5506 |
+| Servers of 0.5 and 0.6 gave a second answer, in two ways | Fixed | 5150, 5151 |
+| An empty etcd took the wrong orders, in four ways | Fixed | 5252 |
+| A rollback went by an overruled record; plain `sync` undid a restore | Fixed | 5253, 5256 |
+| Fences were lost by a move or a restore | Fixed | 5254 |
+| The cached way back lacked new answers | Fixed | 5255 |
+| A wrong machine cleared itself at a new frontend, or by leaving | Fixed | 5507 |
+| After a wipe, a deploy to a second bundle store begins a new fleet | **Not reached** | 5252 |
+| Frontends of two releases do not share failed inputs | Not reached. Our fix caused it | 5310 |
+
+## Leads
+
+- With 200 frontends and 12 servers on one core, more sound queries were refused beside failing ones than before ([5310](5310-failed-inputs-travel-on-the-links.md)). That needs a quiet machine.
+- A sound canary that needs several lanes only borrows them until it is timed, and may be rolled back.
+- The copy of the fences drops acquittals, and its retry can wait 300 s.
+- The search for a model's servers opens 8 links a second, and each is told up to 16,384 failed inputs.
+- An idle check cannot be stopped inside one long operator, and may delay a query on a server of one lane.
+- A backup from before a move of the bundle store once left two ledgers with one id, and a wipe then lost an order.
+- `train` still calibrates on memorised photos for folders such as `train2017` beside `val2017`, and a tiny `val` makes a tiny sample.
+- A raw tensor that begins as a JPEG or a GIF does was once refused as a damaged photo.
+
+## Tests that failed once
+
+- `test_a_flood_ends_no_server_and_costs_another_tenant_little[hangs]` got 3,987 answers of 4,000, and needs 3,997. The machine had three runnable threads for each core, and all 13 refusals named the frontend's own pauses or its socket. On cores of its own it got 4,000 in nine runs of nine. It is unchanged.
+- `test_nor_does_a_server_that_is_killed_before_it_joins` had its order fail, under a like load. A process that dies with bytes unread resets its links, and only an orderly close proves an end. That cause is from reading. The test now waits until nothing is unread, and nobody else has checked that change.
+
+Two later changes were read by someone other than their author. `test_hints.py` follows the `rollout start` that `tune` now prints, with the same assertions. The late join uses weights of 7 bits for versions of 0.5 and 0.3, which is weaker, and forced, since those keep their saturated sums.
+
+## The reproductions
+
+Those of the lost data, the wrong answers, C1 and C4 ran again on the last code. One showed its bug: labels that 0.5 misread (RW20). Three cannot set themselves up, two for want of `sync --restored` and one for want of AVX-VNNI. Their mended copies ([5650](5650-an-independent-check-of-changed-tests.md)) show nothing. Those of C2 and C3 ran only beside their own fixes. The full `make audit` has not run on this code.
