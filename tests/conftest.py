@@ -1,6 +1,7 @@
 """Fixtures for the end-to-end tests, which run real fleets."""
 
 import os
+import sys
 from contextlib import ExitStack
 
 import pytest
@@ -19,6 +20,13 @@ def pytest_configure(config):
     # test's training would starve this fleet's loads and decoders, which run at a low priority.
     if hasattr(config, "workerinput"):
         os.setsid()
+
+
+@pytest.fixture(autouse=True)
+def keeping_tiny_floats():
+    """Training from scratch has its thread flush them to zero, and Hypothesis cannot run so."""
+    if torch := sys.modules.get("torch"):
+        torch.set_flush_denormal(False)
 
 
 @pytest.fixture(scope="session")
