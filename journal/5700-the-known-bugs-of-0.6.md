@@ -100,6 +100,7 @@ Three tests at `bcf0bbb2` made 23 finds, nearly all in work that was never relea
 - `test_a_flood_ends_no_server_and_costs_another_tenant_little[hangs]` got 3,987 answers of 4,000, and needs 3,997. The machine had three runnable threads for each core, and all 13 refusals named the frontend's own pauses or its socket. On cores of its own it got 4,000 in nine runs of nine. It is unchanged.
 - `test_nor_does_a_server_that_is_killed_before_it_joins` had its order fail, under a like load. A process that dies with bytes unread resets its links, and only an orderly close proves an end. That cause is from reading. The test now waits until nothing is unread, and nobody else has checked that change.
 - `test_generated_requests_get_what_is_described` failed inside Hypothesis, whose smallest float was 0. An earlier test in its process had trained from scratch, which has the thread flush such floats to zero. So it depended on which process got which tests. Each test now begins with that off.
+- `test_undeploying_a_model_lets_its_queries_finish` searched the caches recursively while nodes removed a bundle, and entered a folder that had just gone. It now looks at each node's copy by its path.
 
 Two later changes were read by someone other than their author. `test_hints.py` follows the `rollout start` that `tune` now prints, with the same assertions. The late join uses weights of 7 bits for versions of 0.5 and 0.3, which is weaker, and forced, since those keep their saturated sums.
 

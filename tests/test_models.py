@@ -115,13 +115,15 @@ def test_undeploying_a_model_lets_its_queries_finish(start_fleet, shoes, images)
     with ThreadPoolExecutor() as pool:
         in_flight = pool.submit(request, fleet, *query)
         wait_until(jobs, "the query to start")
+        copies = [it / digest_of(shoes) for it in fleet.state.glob("cache/*")]
+        assert any(it.exists() for it in copies)
         for _ in range(2):
             assert operator.ok("undeploy", "shoes", "--force") == "undeployed shoes\n"
         assert request(fleet, *query)[1]["reason"] == "unknown_model"
         Oracle(shoes).check_exact(images[:5], in_flight.result()[1]["outputs"][0]["data"])
     status = operator.status()
     assert ([model["name"] for model in status["models"]], status["warnings"]) == (["fashion"], [])
-    wait_until(lambda: not list(fleet.state.glob(f"cache/**/{digest_of(shoes)}")), "the caches")
+    wait_until(lambda: not any(it.exists() for it in copies), "the caches")
 
     other_weights = copy_of(DEMO_BUNDLE, shoes.with_name("other"), model="shoes")
     assert "never reused" in operator.error("deploy", other_weights)
