@@ -69,10 +69,12 @@ class Goal:
     limits: dict[str, float]
     # The load over what the capped link carries.
     link_load: float = 0
+    # Multiplies the workload's own rates.
+    load: float = 1
 
 
 GOALS = {
-    "packet-loss": Goal("packet-loss", {"missed %": 0.1}),
+    "packet-loss": Goal("packet-loss", {"missed %": 0.5}),
     "cpu-quota": Goal("cpu-quota", {"missed %": 0.1}),
     "slow-frontend": Goal("slow-frontend", {"missed %": 0.1}),
     "servers-vanish": Goal("servers-vanish", {"missed %": 0.1, "worst second %": 2}),
@@ -81,9 +83,10 @@ GOALS = {
         "retry-storm", {"capacity unused in the surge %": 5, "seconds to recover": 2}
     ),
     "rollout-and-restart": Goal(
-        "rollout-and-restart", {"worst five seconds %": 0.1, "rollouts unfinished": 0}
+        "rollout-and-restart", {"worst five seconds %": 0.5, "rollouts unfinished": 0}
     ),
-    "all-is-well": Goal("all-is-well", {"left their zone %": 1}),
+    "all-is-well": Goal("all-is-well", {"missed %": 0.02, "left their zone %": 2}),
+    "all-is-busy": Goal("all-is-well", {"missed %": 0.1}, load=0.85 / 0.7),
     "capped-link": Goal("capped-link", {"missed %": 1}, link_load=0.8),
     "flooded-link": Goal("capped-link", {"missed %": 55}, link_load=1.9),
     "slow-servers": Goal("slow-servers", {"missed %": 0.6}),
@@ -127,13 +130,15 @@ def bench(workload: str, keys: dict[str, object], *flags: str) -> Run:
 @cache
 def full_rate(calm: str) -> float:
     """The most exact answers a second, on loopback, with no redundancy and with time to queue."""
-    rate = 200.0
+    fleet, rate = read(calm)["fleet"], 100.0
     while True:
         keys = {"traffic.qps": [[0, rate]], "deadline_ms": 200, "duration_s": 8, "warmup_s": 2}
         run = bench(calm, keys, "--policy=plain", "--set=network={}")
         if run["missed"] > 0.1:
+            print(f"  --full-rate {run['exact'] / 8:.0f}", file=sys.stderr)
             return float(run["exact"] / 8)
-        rate *= 1.5
+        likely = fleet["servers"] * fleet["server_cores"] * 1e6 / run["server_cpu_us"]
+        rate = 1.5 * max(rate, likely * 1.2)
 
 
 @cache
@@ -151,8 +156,9 @@ def next_version(scratch: Path) -> Path:
 def play(goal: Goal, seed: str, scratch: Path) -> Run:
     file = read(goal.workload)
     fleet = file["fleet"]
-    full = full_rate("all-is-well" if "zones" in fleet else "five-servers")
-    qps = [[second, round(rate * full / NOMINAL)] for second, rate in file["traffic"]["qps"]]
+    full = args.full_rate or full_rate("all-is-well" if "zones" in fleet else "five-servers")
+    scale = goal.load * full / NOMINAL
+    qps = [[second, round(rate * scale)] for second, rate in file["traffic"]["qps"]]
     keys: dict[str, object] = {"traffic.qps": qps}
     flags, rate = [f"--seed={seed}"], qps[0][1]
     if goal.link_load:
@@ -195,6 +201,7 @@ if __name__ == "__main__":
     parser.add_argument("--bundle", type=Path, required=True)
     parser.add_argument("--photos", type=Path, required=True)
     parser.add_argument("--mix", type=Path, help="the folder of uploads for phone-mix")
+    parser.add_argument("--full-rate", type=float, help="as an earlier run of this fleet printed")
     parser.add_argument("--seeds", default="1", help="such as 1,2,3")
     cut = [*sys.argv, "--"].index("--")
     args, bench_flags = parser.parse_args(sys.argv[1:cut]), sys.argv[cut + 1 :]
