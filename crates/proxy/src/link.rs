@@ -79,7 +79,8 @@ pub async fn run(
     receiving: impl Fn(CallId, Duration),
 ) -> io::Result<()> {
     let socket = TcpStream::connect(address).await?;
-    let tuning = relay::keep_tuned(socket.as_fd().try_clone_to_owned()?, UNSENT_BYTES);
+    let fd = socket.as_fd().try_clone_to_owned()?;
+    let tuning = relay::keep_tuned(&fd, UNSENT_BYTES);
     let mut socket = dialing.open(socket, host).await?;
     if dialing.needs_tokens {
         let other = TcpStream::connect(address).await?;
@@ -108,11 +109,12 @@ pub async fn run(
             }
         }
     };
+    let before_body = |bytes| tailcut_wire::prepare_to_send(&fd, bytes);
     tokio::select! {
         biased;
         never = tuning => match never {},
         read = reading => read,
-        written = relay::write_all(writer, has_markers, outgoing) => written,
+        written = relay::write_all(writer, has_markers, outgoing, before_body) => written,
     }
 }
 

@@ -10,6 +10,7 @@ mod greeting;
 mod link;
 mod links;
 mod os;
+mod tcp;
 mod vital;
 
 pub use clock::{Timer, now, time_of};
@@ -17,5 +18,6 @@ pub use codec::{Decode, Encode};
 pub use error::LinkError;
 pub use link::{Link, MAX_BACKLOG_BYTES};
 pub use links::{Heard, Links, Waker};
-pub use os::{RESTART_BBR_EVERY, prepare_socket, raise_open_file_limit, send_promptly};
+pub use os::{prepare_socket, raise_open_file_limit};
+pub use tcp::{RESTART_BBR_EVERY, prepare_to_send, send_promptly};
 pub use vital::{Vital, vital};

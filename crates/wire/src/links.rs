@@ -18,7 +18,7 @@ use tailcut_core::Time;
 use tailcut_core::protocol::Version;
 
 use crate::clock::{Timer, now};
-use crate::{Decode, Encode, Link, LinkError, RESTART_BBR_EVERY, send_promptly};
+use crate::{Decode, Encode, Link, LinkError, RESTART_BBR_EVERY, prepare_to_send, send_promptly};
 
 const TIMER: Token = Token(usize::MAX);
 const WAKER: Token = Token(usize::MAX - 1);
@@ -142,7 +142,9 @@ impl<M: Decode, S: Read + Write + AsFd> Links<M, S> {
                 link.tuned_at = self.checked_at;
                 _ = send_promptly(link.stream());
             }
-            let (queued, flushed) = (link.unflushed_bytes(), link.flush());
+            let queued = link.unflushed_bytes();
+            prepare_to_send(link.stream(), queued);
+            let flushed = link.flush();
             self.bytes_sent += (queued - link.unflushed_bytes()) as u64;
             if let Err(error) = flushed {
                 self.close(id, error);

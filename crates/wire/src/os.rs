@@ -2,11 +2,12 @@
 
 use std::io;
 use std::net::TcpStream;
-use std::os::fd::AsFd;
 use std::time::Duration;
 
 use rustix::net::sockopt;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+use crate::send_promptly;
 
 const UNACKNOWLEDGED_MS: u32 = 2000;
 
@@ -22,24 +23,6 @@ pub fn prepare_socket(socket: &TcpStream) -> io::Result<()> {
     // quarter of an hour, while jobs with long deadlines waited for it.
     sockopt::set_tcp_user_timeout(socket, UNACKNOWLEDGED_MS)?;
     Ok(())
-}
-
-/// Every ten seconds BBR slows a busy link to four packets a round trip, for 200 ms, unless it has
-/// started afresh since (journal 4052).
-pub const RESTART_BBR_EVERY: Duration = Duration::from_secs(8);
-
-/// Keeps TCP from holding back what is written to a socket between our own nodes, for [`RESTART_BBR_EVERY`].
-pub fn send_promptly(socket: impl AsFd) -> io::Result<()> {
-    // CUBIC and Reno take any lost packet for a full network, and start slowly again after 200 ms of
-    // silence. A kernel without BBR refuses it, and an operator's other choice stands.
-    let choose = |control| sockopt::set_tcp_congestion(&socket, control);
-    match sockopt::tcp_congestion(&socket).as_deref() {
-        Ok("cubic" | "reno") => _ = choose("bbr"),
-        Ok("bbr") => _ = choose("reno").and_then(|()| choose("bbr")),
-        _ => {}
-    }
-    // Nagle's algorithm meeting a delayed ACK costs 40 ms.
-    Ok(sockopt::set_tcp_nodelay(&socket, true)?)
 }
 
 /// The usual soft limit of 1,024 is fewer connections than one busy node has.

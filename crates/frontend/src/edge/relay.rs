@@ -82,7 +82,7 @@ pub(super) async fn serve(
         // Requests end by their deadlines, but a proxy that does not read could keep us for ever.
         _ = timeout(MAX_TIMEOUT, all_ended).await;
     };
-    let mut writing = pin!(write_all(writer, has_markers, outgoing));
+    let mut writing = pin!(write_all(writer, has_markers, outgoing, |_| ()));
     let ended = tokio::select! {
         biased;
         read = session.read(Reader::new(reader, has_markers)) => read,

@@ -190,11 +190,13 @@ pub trait Message {
     }
 }
 
-/// Writes the messages, earliest deadline first, until there are no senders.
+/// Writes the messages, earliest deadline first, until there are no senders. `before_body` is told the
+/// length of each body that comes.
 pub async fn write_all<M: Message>(
     mut socket: impl AsyncWrite + Unpin,
     has_markers: bool,
     mut messages: UnboundedReceiver<M>,
+    before_body: impl Fn(usize),
 ) -> io::Result<()> {
     let (waiting, unfinished, owed) = Default::default();
     let (mut writer, mut count) = (Writer { has_markers, waiting, unfinished, owed }, 0);
@@ -202,7 +204,8 @@ pub async fn write_all<M: Message>(
         let is_closed = loop {
             let Poll::Ready(next) = messages.poll_recv(cx) else { break false };
             let Some(message) = next else { break true };
-            let due = message.due().map(|(due, bytes)| due + DELAY_PER_BYTE * bytes as u32);
+            let due = message.due().inspect(|&(_, bytes)| before_body(bytes));
+            let due = due.map(|(due, bytes)| due + DELAY_PER_BYTE * bytes as u32);
             count += 1;
             writer.waiting.insert((due, count), message);
         };
@@ -352,7 +355,7 @@ mod tests {
     fn write(steps: &[Step], has_markers: bool) -> Vec<u8> {
         let ((near, mut far), (outbox, messages)) = (tokio::io::duplex(999), unbounded_channel());
         let (mut writing, now) =
-            (Box::pin(write_all(near, has_markers, messages).fuse()), Instant::now());
+            (Box::pin(write_all(near, has_markers, messages, |_| ()).fuse()), Instant::now());
         let (mut written, mut wanted) = (Vec::new(), Vec::new());
         let mut carry = |room: usize| {
             let end = written.len().saturating_add(room);
