@@ -237,13 +237,16 @@ impl<'a> Planner<'a> {
     fn addition(&self, operator: &Operator) -> Result<Addition> {
         let addition = Addition::new([operator.scale(1)?, operator.scale(4)?, operator.scale(6)?])
             .context(OUT_OF_RANGE)?;
-        let pairs = Vec::from_iter((0..=u16::MAX).map(u16::to_le_bytes));
-        let terms = [0, 3].into_iter().enumerate().map(|(side, number)| {
-            let bytes = Vec::from_iter(pairs.iter().map(|it| it[side]));
-            constant(operator.input(number).unwrap_or_default(), &[pairs.len()], &bytes)
-        });
-        let theirs = self.oracle.ask(std::slice::from_ref(operator), terms.collect())?;
-        ensure!(pairs.iter().map(|&[a, b]| addition.of(a, b)).eq(theirs), ROUNDS_OTHERWISE);
+        self.oracle.check_once(operator, || {
+            let pairs = Vec::from_iter((0..=u16::MAX).map(u16::to_le_bytes));
+            let terms = [0, 3].into_iter().enumerate().map(|(side, number)| {
+                let bytes = Vec::from_iter(pairs.iter().map(|it| it[side]));
+                constant(operator.input(number).unwrap_or_default(), &[pairs.len()], &bytes)
+            });
+            let theirs = self.oracle.ask(std::slice::from_ref(operator), terms.collect())?;
+            ensure!(pairs.iter().map(|&[a, b]| addition.of(a, b)).eq(theirs), ROUNDS_OTHERWISE);
+            Ok(())
+        })?;
         Ok(addition)
     }
 }

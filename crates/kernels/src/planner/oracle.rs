@@ -1,7 +1,7 @@
 //! Asking ONNX Runtime what some of a graph's operators give.
 
 use std::cell::RefCell;
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use anyhow::{Context, Result};
 use prost::Message;
@@ -22,6 +22,8 @@ pub struct Oracle<'a> {
     preamble: Vec<u8>,
     /// By the question's hash, as each shape of input asks most of them again.
     answers: RefCell<HashMap<u64, Vec<f32>>>,
+    /// The outputs of the operators that have passed their check.
+    checked: RefCell<HashSet<String>>,
 }
 
 pub fn constant<T: Element>(name: &str, shape: &[usize], values: &[T]) -> onnx::Tensor {
@@ -37,7 +39,21 @@ pub fn constant<T: Element>(name: &str, shape: &[usize], values: &[T]) -> onnx::
 impl<'a> Oracle<'a> {
     pub fn new(evaluate: Evaluate<'a>, format: i64, opsets: Vec<Opset>) -> Self {
         let preamble = onnx::Model { format, opsets, ..<_>::default() }.encode_to_vec();
-        Self { evaluate, preamble, answers: RefCell::default() }
+        Self { evaluate, preamble, answers: RefCell::default(), checked: RefCell::default() }
+    }
+
+    /// For a `check` that is the same for every shape of input.
+    pub fn check_once(
+        &self,
+        operator: &Operator,
+        check: impl FnOnce() -> Result<()>,
+    ) -> Result<()> {
+        let name = &operator.node.outputs[0];
+        if !self.checked.borrow().contains(name) {
+            check()?;
+            self.checked.borrow_mut().insert(name.clone());
+        }
+        Ok(())
     }
 
     pub fn hash_of_answers(&self) -> u64 {
@@ -79,5 +95,25 @@ impl<'a> Oracle<'a> {
         }
         let answer = (self.evaluate)(&model).context("the runtime cannot run it alone")?;
         Ok(answers.entry(question).or_insert(answer).clone())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use anyhow::bail;
+
+    use super::*;
+
+    #[test]
+    fn each_operator_is_checked_until_it_has_passed_and_then_no_more() {
+        let (oracle, constants) =
+            (Oracle::new(&|_| Ok(Vec::new()), 0, Vec::new()), &HashMap::new());
+        let passes = |name: &str, is_sound: bool| {
+            let node = &Node { outputs: vec![name.into()], ..Node::default() };
+            let check = || if is_sound { Ok(()) } else { bail!("it rounds otherwise") };
+            oracle.check_once(&Operator { node, constants }, check).is_ok()
+        };
+        let checks = [("a", false), ("a", false), ("a", true), ("a", false), ("b", false)];
+        assert_eq!(checks.map(|it| passes(it.0, it.1)), [false, false, true, true, false]);
     }
 }
