@@ -102,7 +102,7 @@ impl Kernels {
         let mut whole = open_with_output(optimised, encoder.output_name())?;
         // It is planned from the model's own file, so no runtime has a part in its arithmetic.
         let mut kernels = Self::new(Body::Transformer(encoder, None), 0, (bundle, role));
-        let expected = kernels.compare_with(&mut whole, bundle, roles)?;
+        let (expected, _) = kernels.compare_with(&mut whole, bundle, roles)?;
         Ok((kernels, head, expected))
     }
 
@@ -140,28 +140,30 @@ impl Kernels {
         drop(whole);
         let mut body = open_with_output(optimised, network.output_name())?;
         let mut kernels = Self::new(Body::Convolutions(network, None), identity, (bundle, role));
-        kernels.compare_with(&mut body, bundle, roles)?;
+        let (_, turns) = kernels.compare_with(&mut body, bundle, roles)?;
         // Servers of any kind may share a model that they run all of, so no race may take that from them.
         ensure!(
-            kernels.give_all || !races || kernels.outrun(&mut body, bundle, role)?,
+            kernels.give_all || !races || kernels.outrun(&mut body, (bundle, role), turns)?,
             "the runtime is quicker"
         );
         Ok((kernels, Onnx::derived(head, bundle), expected))
     }
 
     /// On the kernels' own output, since a head may give one answer for very different ones. It returns the
-    /// runtime's outputs.
+    /// runtime's outputs, and whether the kernels won each run that was not its role's first.
     fn compare_with(
         &mut self,
         runtime: &mut Session,
         bundle: &Bundle,
         roles: &[Role],
-    ) -> Result<Vec<Output>> {
-        let (mut last, mut found) = (Vec::new(), Vec::new());
-        for (role, row) in jobs(bundle, roles) {
+    ) -> Result<(Vec<Output>, Vec<bool>)> {
+        let (mut last, mut found, mut turns) = (Vec::new(), Vec::new(), Vec::new());
+        for (number, (role, row)) in jobs(bundle, roles).enumerate() {
             let image = &bundle.tensors(role, &row)?[0];
-            let given = runtime.run(vec![(image.name, value(image)?)])?;
-            let ours = self.run(bundle, (role, &row), &false.into())?;
+            let (given, their_time) =
+                timed(|| Ok(runtime.run(vec![(image.name, value(image)?)])?))?;
+            let (ours, our_time) = timed(|| self.run(bundle, (role, &row), &false.into()))?;
+            turns.extend((number % STRIPES.len() > 0).then_some(wins(our_time, their_time)));
             let element =
                 if ours.datatype == Datatype::Fp32 { Element::Fp32 } else { Element::Uint8 };
             let theirs = outputs::tensor(&given[ours.name], element)?;
@@ -173,18 +175,24 @@ impl Kernels {
                 given.get(it).context("an output is missing")
             })?);
         }
-        Ok(found)
+        Ok((found, turns))
     }
 
-    fn outrun(&mut self, runtime: &mut Session, bundle: &Bundle, role: Role) -> Result<bool> {
-        let row = stripes(bundle, role, STRIPES[0]);
+    /// The race begins with the `turns` that have been taken already.
+    fn outrun(
+        &mut self,
+        runtime: &mut Session,
+        (bundle, role): (&Bundle, Role),
+        turns: Vec<bool>,
+    ) -> Result<bool> {
+        let (row, mut turns) = (stripes(bundle, role, STRIPES[0]), turns.into_iter());
         let image = &bundle.tensors(role, &row)?[0];
-        wins_most_turns(|| {
-            let ours = cpu_time(|| self.run(bundle, (role, &row), &false.into()).map(drop))?;
-            let theirs =
-                cpu_time(|| Ok(runtime.run(vec![(image.name, value(image)?)]).map(drop)?))?;
-            Ok(ours <= theirs.mul_f32(if theirs < LONG.0 { MARGIN } else { LONG.1 }))
-        })
+        let mut take_turn = || {
+            let ours = timed(|| self.run(bundle, (role, &row), &false.into()))?.1;
+            let theirs = timed(|| Ok(runtime.run(vec![(image.name, value(image)?)])?))?.1;
+            Ok(wins(ours, theirs))
+        };
+        wins_most_turns(|| turns.next().map_or_else(&mut take_turn, Ok))
     }
 
     fn run(
@@ -254,10 +262,14 @@ fn wins_most_turns(mut turn: impl FnMut() -> Result<bool>) -> Result<bool> {
     Ok(counts[1] == WINS)
 }
 
-fn cpu_time(work: impl FnOnce() -> Result<()>) -> Result<Duration> {
+fn wins(ours: Duration, theirs: Duration) -> bool {
+    ours <= theirs.mul_f32(if theirs < LONG.0 { MARGIN } else { LONG.1 })
+}
+
+/// With the CPU time that it took.
+fn timed<T>(work: impl FnOnce() -> Result<T>) -> Result<(T, Duration)> {
     let start = clock_gettime(ClockId::ThreadCPUTime);
-    work()?;
-    Ok((clock_gettime(ClockId::ThreadCPUTime) - start).try_into()?)
+    Ok((work()?, (clock_gettime(ClockId::ThreadCPUTime) - start).try_into()?))
 }
 
 /// See [`KnownAnswers::plan`](tailcut_bundle::answers::KnownAnswers::plan).
