@@ -34,25 +34,33 @@ const GROWTH_KIB: usize = 8 << 10;
 const LARGE_BLOCK: usize = 1 << 20;
 /// Such a block goes back at once. It may be a model's file, whose load goes on with another allocator.
 const HUGE_BLOCK: usize = 64 << 20;
+/// mimalloc gives back a block of this size as soon as it is freed.
+const USUAL_BLOCK: usize = 32 << 20;
 const BETWEEN_LOOKS: Duration = Duration::from_millis(25);
 /// Other threads give back only what has been free for this long.
 const AN_HOUR_MS: std::ffi::c_long = 3_600_000;
 
-/// Whether pages that are freed from now on stay with the process.
-pub fn keep_freed_memory(keeps: bool) {
+/// From now on, freed blocks stay with the process if they are smaller than this, and than is usual.
+pub fn keep_freed_memory(below: usize) {
     mimalloc::collect(true);
-    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, if keeps { AN_HOUR_MS } else { 0 });
+    let delay = if below > 0 { AN_HOUR_MS } else { 0 };
+    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, delay);
+    give_back_from(below.min(USUAL_BLOCK));
 }
 
-/// mimalloc gives back a block of 32 MiB as soon as it is freed. A phone's photo takes a little more,
-/// and faulting those pages in again takes over half as long as decoding it.
+/// A phone's photo takes a little more than is usually kept, and faulting those pages in again takes
+/// over half as long as decoding it.
 pub fn keep_room_for_photos() {
-    let kib = (HUGE_BLOCK >> 10) as std::ffi::c_long;
+    give_back_from(HUGE_BLOCK);
+}
+
+fn give_back_from(bytes: usize) {
+    let kib = (bytes >> 10) as std::ffi::c_long;
     mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_immediate_size, kib);
 }
 
 pub fn start() -> io::Result<()> {
-    keep_freed_memory(true);
+    keep_freed_memory(usize::MAX);
     let giver = thread::Builder::new().name("allocator".into()).spawn(|| {
         let (mut given_at, mut kept) = (Instant::now(), 0);
         loop {

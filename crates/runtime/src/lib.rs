@@ -10,7 +10,7 @@ pub mod timing;
 
 pub use library::Library;
 pub use runtime::{
-    Alignment, CodeReader, CodeSeal, Device, Interrupter, Provider, Runtime, allowance,
+    Alignment, CodeReader, CodeSeal, Device, Interrupter, Order, Provider, Runtime, allowance,
     allows_kernels, check_arithmetic, imitate, libraries, processor,
 };
 pub use tailcut_kernels::crew;

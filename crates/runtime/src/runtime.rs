@@ -25,6 +25,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use ort::session::{RunOptions, Session};
+use serde::{Deserialize, Serialize};
 use tailcut_bundle::others::Tensor;
 use tailcut_bundle::{Bundle, BundleError, Endless, MODEL_FILE, Output, PARITY_FILE, floats};
 use tailcut_core::Role;
@@ -72,6 +73,14 @@ type Split = (Option<Kernels>, (Session, Seal));
 /// Gives a model's file, so that whoever opens it can let go of that early.
 type Read<'a> = &'a dyn Fn() -> Result<Onnx>;
 
+/// How a bundle's two models are put on the kernels.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub enum Order {
+    InTurn,
+    /// It takes a second core, and the memory for both at once.
+    SideBySide,
+}
+
 /// Lets another thread or a signal's handler stop an inference, before its next operator or turn of a loop.
 #[derive(Clone)]
 pub struct Interrupter(Arc<(RunOptions, AtomicBool)>);
@@ -105,13 +114,13 @@ impl Runtime {
     }
 
     /// Like [`Self::open`], with each of its models on our own kernels if they give the same bits sooner.
-    pub fn open_for_serving(bundle: &Bundle, device: Device) -> Result<Self> {
-        Self::open_sealed(bundle, device, splits(bundle, device).map(Result::ok).collect())
+    pub fn open_for_serving(bundle: &Bundle, device: Device, order: Order) -> Result<Self> {
+        Self::open_sealed(bundle, device, splits(bundle, device, order).map(Result::ok).collect())
     }
 
     /// The error says why a server leaves the model itself to the runtime.
-    pub fn open_on_kernels(bundle: &Bundle, device: Device) -> Result<Self> {
-        let mut splits = splits(bundle, device);
+    pub fn open_on_kernels(bundle: &Bundle, device: Device, order: Order) -> Result<Self> {
+        let mut splits = splits(bundle, device, order);
         let model = splits.next().transpose()?;
         Self::open_sealed(bundle, device, vec![model, splits.next().and_then(Result::ok)])
     }
@@ -268,8 +277,9 @@ impl Runtime {
 }
 
 /// Of the model, and then of the parity model if there is one.
-fn splits(bundle: &Bundle, device: Device) -> impl Iterator<Item = Result<Split>> {
-    bundle.roles().zip(["it", "its parity model"]).map(move |(role, model)| {
+fn splits(bundle: &Bundle, device: Device, order: Order) -> impl Iterator<Item = Result<Split>> {
+    let split = move |role: Role| {
+        let model = if role.is_parity() { "its parity model" } else { "it" };
         anyhow::ensure!(device.execution_provider == Provider::Cpu, "they run only on the CPU");
         let digest = bundle.digest();
         let open = || match bundle.graph(role).has_bf16 {
@@ -279,7 +289,15 @@ fn splits(bundle: &Bundle, device: Device) -> impl Iterator<Item = Result<Split>
         unless_it_panics(open)
             .inspect(|_| tracing::info!(bundle = %digest, "{model} runs on tailcut's kernels"))
             .inspect_err(|why| tracing::debug!(bundle = %digest, "{model} is not on tailcut's kernels: {why:#}"))
-    })
+    };
+    let parity = bundle.roles().nth(1);
+    let (model, mut early) = thread::scope(|scope| {
+        let spawn = |role| thread::Builder::new().spawn_scoped(scope, move || split(role)).ok();
+        let other = parity.filter(|_| order == Order::SideBySide).and_then(spawn);
+        (split(Role::Model), other.and_then(|it| it.join().ok()))
+    });
+    let parity = parity.into_iter().map(move |role| early.take().unwrap_or_else(|| split(role)));
+    [model].into_iter().chain(parity)
 }
 
 /// A graph that the planner has not foreseen is left to the runtime.

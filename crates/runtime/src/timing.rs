@@ -23,7 +23,7 @@ pub struct Times {
 
 /// Warm, and on one core. The error says why the kernels do not run it.
 pub fn on_kernels(bundle: &Bundle) -> Result<Runtime> {
-    Runtime::open_on_kernels(bundle, Device::ONE_CORE)?.warm(Runtime::run)
+    Runtime::open_on_kernels(bundle, Device::ONE_CORE, crate::Order::InTurn)?.warm(Runtime::run)
 }
 
 /// As a server would have it.

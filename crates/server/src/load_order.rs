@@ -23,6 +23,16 @@ const STILL_BYTES: u64 = 16 << 20;
 const LONGEST_LOAD: Duration = Duration::from_mins(2);
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 
+/// Whether there is ample memory for the bundle's load, which may then take more to end sooner.
+pub fn fits_with_ease(bundle: &Bundle) -> bool {
+    memory::room_after(LOAD_IN_COPIES * file_bytes(bundle) + AMPLE_BYTES).is_ok()
+}
+
+fn file_bytes(bundle: &Bundle) -> u64 {
+    let files = bundle.manifest().files.keys().map(|it| fs::metadata(bundle.dir().join(it)));
+    files.flatten().map(|it| it.len()).sum()
+}
+
 #[derive(Default)]
 pub struct LoadOrder {
     /// Those of the server's first bundles whose first try has yet to end.
@@ -43,9 +53,8 @@ impl LoadOrder {
     }
 
     pub fn in_turn<T>(&self, bundle: &Bundle, load: impl FnOnce() -> T) -> T {
-        let files = bundle.manifest().files.keys().map(|it| fs::metadata(bundle.dir().join(it)));
         let digest = bundle.digest_hex();
-        self.set_size(digest, files.flatten().map(|it| it.len()).sum());
+        self.set_size(digest, file_bytes(bundle));
         self.wait_for_turn(digest, Duration::ZERO);
         let loaded = load();
         self.retain(|it| it != digest);

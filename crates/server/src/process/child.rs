@@ -29,6 +29,9 @@ use crate::priority::thread_cpu_time;
 
 const OOM_SCORE: &str = "/proc/self/oom_score_adj";
 const REAP_EVERY: Duration = Duration::from_secs(1);
+/// A load takes and frees room for a layer thousands of times, and faulting that in would be a fifth of
+/// its time (journal 6200). Larger blocks are copies of the model, which must not add up.
+const LAYER_BYTES: usize = 4 << 20;
 
 static INTERRUPTER: OnceLock<Interrupter> = OnceLock::new();
 
@@ -38,8 +41,9 @@ struct Loaded {
     is_on_one_core: bool,
 }
 
-/// Its server is at the other end of stdin. `keep_freed_memory` tells the allocator whether to.
-pub fn run_loader(keep_freed_memory: fn(bool)) -> Result<()> {
+/// Its server is at the other end of stdin. `keep_freed_memory` has the allocator keep the blocks
+/// below a size.
+pub fn run_loader(keep_freed_memory: fn(usize)) -> Result<()> {
     // If the server has gone already, the first message to it fails.
     set_parent_process_death_signal(Some(Signal::KILL))?;
     // A terminal or systemd signals all of a server's processes, and it needs ours to finish its jobs.
@@ -57,7 +61,7 @@ pub fn run_loader(keep_freed_memory: fn(bool)) -> Result<()> {
     }
     // If memory runs out, the kernel should end this load and nothing that serves.
     let usual_score = fs::read(OOM_SCORE).inspect(|_| _ = fs::write(OOM_SCORE, "1000"));
-    keep_freed_memory(false);
+    keep_freed_memory(if order.has_ample_memory { LAYER_BYTES } else { 0 });
     if let Some(limit) = order.record_within {
         let out = File::from(files.pop().context("it got no file to record in")?);
         let recorded =
@@ -66,7 +70,7 @@ pub fn run_loader(keep_freed_memory: fn(bool)) -> Result<()> {
         exit(0)
     }
     let loaded = load(&order, files, &server);
-    keep_freed_memory(true);
+    keep_freed_memory(usize::MAX);
     _ = usual_score.and_then(|score| fs::write(OOM_SCORE, score));
     let is_on_cpu = order.device.execution_provider == Provider::Cpu;
     if loaded.is_err() && !(is_on_cpu && order.device.check().is_ok()) {
@@ -166,7 +170,7 @@ fn load(order: &Load, files: Vec<OwnedFd>, server: &Channel) -> Result<(Loaded, 
         let bundle = open(order, files)?;
         let open =
             if order.needs_kernels { Runtime::open_on_kernels } else { Runtime::open_for_serving };
-        anyhow::Ok((open(&bundle, order.device)?, bundle))
+        anyhow::Ok((open(&bundle, order.device, order.models)?, bundle))
     };
     let (runtime, bundle) = at_priority(order.in_idle_time, open)??;
     let mut code = CodeSeal::take()?.into_reader();

@@ -16,13 +16,14 @@ use rustix::process::{Pid, Signal, kill_process};
 use tailcut_bundle::answers::KnownAnswers;
 use tailcut_bundle::{Bundle, Processor};
 use tailcut_observe::log::BackgroundStderr;
-use tailcut_runtime::{Device, Library, Provider, libraries, processor};
+use tailcut_runtime::{Device, Library, Order, Provider, libraries, processor};
 
 use super::channel::Channel;
 use super::failure::Failure;
 use super::messages::{Load, Progress};
 use super::system::exit_to_restart;
 use super::timer::{Limits, Timer};
+use crate::load_order::fits_with_ease;
 use crate::priority::Priority;
 use crate::settings::Settings;
 
@@ -103,13 +104,19 @@ impl Loader {
     }
 
     fn start(job: Job, settings: &Settings, priority: &mut Priority) -> Result<Self> {
-        match Self::try_once(job, settings, priority) {
-            Err(error) if error.is::<Killed>() => Self::try_once(job, settings, priority),
+        match Self::try_once(job, fits_with_ease(job.bundle), settings, priority) {
+            Err(error) if error.is::<Killed>() => Self::try_once(job, false, settings, priority),
             result => result,
         }
     }
 
-    fn try_once(job: Job, settings: &Settings, priority: &mut Priority) -> Result<Self> {
+    fn try_once(
+        job: Job,
+        has_ample_memory: bool,
+        settings: &Settings,
+        priority: &mut Priority,
+    ) -> Result<Self> {
+        let is_in_haste = has_ample_memory && !priority.is_low() && settings.cores() > 1;
         let ((channel, theirs), Job { bundle, device, .. }) = (Channel::pair()?, job);
         job.record_in.map(|mut it| it.set_len(0).and_then(|()| it.rewind())).transpose()?;
         let order = Load {
@@ -127,6 +134,8 @@ impl Loader {
                 && bundle.answers().is_some_and(KnownAnswers::cover_the_model),
             record_within: job.record_in.map(|_| settings.loading_limit()),
             in_idle_time: priority.is_low(),
+            has_ample_memory,
+            models: if is_in_haste { Order::SideBySide } else { Order::InTurn },
         };
         let files = bundle.held().values().map(|it| &**it).chain(job.record_in);
         channel.send(&order, &Vec::from_iter(files.map(File::as_fd)))?;

@@ -9,7 +9,7 @@ use tailcut_bundle::answers::Method;
 use tailcut_bundle::{Processor, floats};
 use tailcut_core::Output;
 use tailcut_runtime::allowance::Refusal;
-use tailcut_runtime::{Alignment, Device};
+use tailcut_runtime::{Alignment, Device, Order};
 
 /// A loader's first message, which comes with the descriptors of these files.
 #[derive(Serialize, Deserialize)]
@@ -33,6 +33,8 @@ pub struct Load {
     /// A model that may loop has this long for each of its first runs.
     pub record_within: Option<Duration>,
     pub in_idle_time: bool,
+    pub has_ample_memory: bool,
+    pub models: Order,
 }
 
 /// From a loader. After the last, each message to it brings the socket and the buffer for a new worker.
