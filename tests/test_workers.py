@@ -11,6 +11,7 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from hashlib import sha256
+from random import choice
 from threading import Event
 
 import numpy as np
@@ -23,7 +24,7 @@ from fleets import DEMO_BUNDLE, ROOT, TAILCUT, Oracle, copy_of, frozen, wait_unt
 from machine_pauses import MachinePauses
 from monitoring import metric
 from nodes import ANY_PORT
-from processes import cpu_s, is_alive, named, read, signal_all, with_descendants
+from processes import cpu_s, is_alive, named, read, signal_all, statistics, with_descendants
 from test_fault_model import ARC_TANGENT
 from test_known_answers import scores, server_on
 from test_seals import BLACK, LIGHT
@@ -313,6 +314,36 @@ def test_a_check_that_gets_no_idle_time_runs_in_a_fresh_worker(nodes, model, ima
         return "have changed in memory" in server.log.read_text()
 
     wait_until(is_found, "a fresh worker")
+
+
+def test_a_load_is_stopped_while_every_core_has_a_job_and_goes_on_afterwards(nodes):
+    deploy(nodes, ARC_TANGENT)
+    other = ending_in(nodes.folder / "fashion.onnx", ARC_TANGENT, ["scores"])
+    nodes.run("deploy", other, "--version=2")
+    cores = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, [choice(sorted(cores))])
+    try:
+        pid = buggy_server(nodes, lanes=1).process.pid
+    finally:
+        os.sched_setaffinity(0, cores)
+    fleet, old, is_seen = nodes.frontend(), set(named("loader", pid)), Event()
+
+    def keep_busy():
+        while not is_seen.is_set():
+            scores(fleet, image_that(WAITS))
+
+    def is_stopped() -> bool:
+        children = set(with_descendants(pid)) - {it for one in old for it in with_descendants(one)}
+        return any(statistics(it)[:1] == ["T"] for it in children)
+
+    with ThreadPoolExecutor() as pool:
+        callers = [pool.submit(keep_busy) for _ in range(2)]
+        start = nodes.start("rollout", "start", "2", "--manual").process
+        try:
+            wait_until(is_stopped, "the load to be stopped")
+        finally:
+            is_seen.set()
+    assert [it.result() for it in callers] == [None] * 2 and start.wait() == 0
 
 
 def crowd(nodes, pids: list[int]):

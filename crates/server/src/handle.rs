@@ -42,7 +42,7 @@ pub fn start<G: Gate + 'static>(
     let (sender, commands) = mpsc::channel();
     let mailbox = Mailbox { commands: sender, waker: links.waker()?.into() };
     let can_stop = settings.is_on_cores() && !settings.batches && gate.allows_stops();
-    let jobs = Jobs::new(settings.workers(), can_stop, &mailbox)?;
+    let jobs = Jobs::new(settings, can_stop, &mailbox)?;
     let class = Class::new(settings.tolerance.is_some(), settings.is_bit_exact());
     // A backend or an accelerator may be far quicker than this machine's cores could decode.
     let takes_files = settings.is_on_cores() && known_photos::decodes_rightly();

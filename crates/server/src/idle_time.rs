@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use tailcut_observe::metrics::ServerSnapshot;
 
 use crate::priority::thread_cpu_time;
-use crate::process::enter_idle_class;
+use crate::process::{IDLERS, enter_idle_class};
 
 /// There is room if an idle thread gets this much CPU time within a window.
 const SAMPLE: Duration = Duration::from_millis(15);
@@ -25,9 +25,9 @@ pub fn busy_share(snapshot: impl Fn() -> Option<ServerSnapshot>) -> Option<f64> 
 }
 
 /// Whether a load that can wait should begin in idle time. If it is queries that leave none, that is
-/// the worst moment to compete with them (journal 1802).
+/// the worst moment to compete with them (journal 1802). A long job adds to `busy` only once it has ended.
 pub fn gives_way(busy: f64) -> bool {
-    busy >= FULL_OF_QUERIES || (0..WINDOWS).any(|_| has_room())
+    busy >= FULL_OF_QUERIES || (0..WINDOWS).any(|_| IDLERS.are_cores_full() || has_room())
 }
 
 /// Where there can be no idle thread to tell, there is taken to be room.

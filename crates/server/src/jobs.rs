@@ -18,7 +18,8 @@ use tailcut_wire::{Vital, now};
 
 use crate::mailbox::{Command, Mailbox};
 use crate::model::{Inference, Outcome};
-use crate::process::{Failure, Lease, Reply};
+use crate::process::{Failure, IDLERS, Lease, Reply};
+use crate::settings::Settings;
 
 type Task = Box<dyn FnOnce() -> Outcome + Send>;
 
@@ -27,6 +28,8 @@ pub struct Jobs {
     waiting: VecDeque<Inference>,
     running: Vec<Running>,
     cores: usize,
+    /// So many running jobs leave no core idle, unless they run elsewhere.
+    full_at: Option<usize>,
     can_stop: bool,
     threads: Sender<Task>,
     pub outcomes: VecDeque<Outcome>,
@@ -52,7 +55,9 @@ struct Running {
 
 impl Jobs {
     /// The threads' outcomes come back as [`Command::Ran`].
-    pub fn new(cores: usize, can_stop: bool, mailbox: &Mailbox) -> io::Result<Self> {
+    pub fn new(settings: &Settings, can_stop: bool, mailbox: &Mailbox) -> io::Result<Self> {
+        let (cores, full_at) =
+            (settings.workers(), settings.is_on_cores().then(|| settings.cores()));
         let (threads, queue) = mpsc::channel::<Task>();
         let queue = Arc::new(Mutex::new(queue));
         for number in 0..cores {
@@ -71,6 +76,7 @@ impl Jobs {
             waiting,
             running,
             cores,
+            full_at,
             can_stop,
             threads,
             outcomes,
@@ -137,6 +143,8 @@ impl Jobs {
                 Err(mishap) => self.outcomes.push_back(inference.conclude(Err(mishap))),
             }
         }
+        // A job's further lanes do not count, or they would take all the time that a load could have.
+        IDLERS.set_cores_full(self.full_at.is_some_and(|it| it <= on_cores));
     }
 
     pub fn resize(&mut self, lane: usize, lanes: u8) {

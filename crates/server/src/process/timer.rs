@@ -12,6 +12,7 @@ use tailcut_wire::now;
 
 use super::channel::Channel;
 use super::failure::Failure;
+use super::idlers::IDLERS;
 use super::system::{cpu_time, resident_bytes};
 use crate::priority::Priority;
 
@@ -149,6 +150,7 @@ impl Timer {
 
     /// Until the child has something to say. It runs in idle time if the `priority` is low.
     pub fn wait_for(&mut self, child: &Channel, priority: &mut Priority) -> Result<(), Failure> {
+        let _idler = priority.is_low().then(|| IDLERS.add(self.process));
         while !child.is_ready_within(self.next_look - now()) {
             match self.look() {
                 Err(Failure::Stalled) if priority.is_low() => self.stalled = Duration::ZERO,
