@@ -22,6 +22,8 @@ const MOST_TURNS_AHEAD: u32 = 8;
 const OVERLOAD: f32 = 0.02;
 /// One burst can refuse this many queries, which at a quiet frontend is that share already.
 const BURST: f32 = 6.0;
+/// No burst has this share of all claims refused.
+const SURGE: f32 = 0.3;
 /// All claims must exceed the largest by more than rounding does.
 const SHARED: f32 = 1.001;
 /// Beyond this many tenants, all are forgotten.
@@ -69,6 +71,11 @@ impl Fairness {
 
     pub fn is_overloaded(&self, now: Time) -> bool {
         self.refused.at(now) > OVERLOAD * self.all.at(now) && self.refusals.at(now) > BURST
+    }
+
+    /// Whether the overload is too large to be chance, however lately it began.
+    pub fn is_surge(&self, now: Time) -> bool {
+        self.refused.at(now) > SURGE * self.all.at(now) && self.refusals.at(now) > 2.0 * BURST
     }
 
     /// Whether there is overload, and some tenant but the largest has lately had queries.

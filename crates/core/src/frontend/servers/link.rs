@@ -29,7 +29,7 @@ const LAPSES_TO_SUSPECT: u32 = 2;
 /// After this long a suspect gets queries again, until its next lapse. Probes may never clear it: it may
 /// get none, or be too slow for their limit and yet quick enough for its queries'.
 const SUSPECTED_FOR: Duration = Duration::from_secs(4);
-/// How often a slow server is given a spare copy of a query, to see whether it has recovered.
+/// How often a slow server that gets no queries is given a spare copy of one, to see whether it has recovered.
 const PROBE_EVERY: Duration = Duration::from_millis(200);
 /// How long other frontends' jobs are taken to stay on a server that we no longer hear from.
 const TURNS_TO_FADE: u32 = 8;
@@ -281,10 +281,14 @@ impl Link {
 
     /// The job would have been so `late` on a server where jobs take the `usual` time. This one's lag and
     /// distance excuse as much as they do when a job is watched.
-    pub fn finished_job(&mut self, late: Duration, usual: Duration) {
+    pub fn finished_job(&mut self, late: Duration, usual: Duration, now: Time) {
         self.failures = 0;
         if late <= 2 * self.lag.delay(usual) + self.detour() {
             self.lapses = 0;
+        }
+        // A gray server still gets queries, whose answers show as much as a probe's would.
+        if self.lag.is_gray() && !self.is_suspect() {
+            self.put_off_probe(now);
         }
     }
 
@@ -314,7 +318,7 @@ impl Link {
         is_avoided && now >= self.next_probe && self.flights.is_empty()
     }
 
-    pub fn probed(&mut self, now: Time) {
+    pub fn put_off_probe(&mut self, now: Time) {
         self.next_probe = now + PROBE_EVERY;
     }
 

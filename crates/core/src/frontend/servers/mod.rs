@@ -274,9 +274,9 @@ impl Servers {
         self.link(id).is_some_and(Link::is_out)
     }
 
-    pub fn finished_job(&mut self, id: LinkId, late: Duration, usual: Duration) {
+    pub fn finished_job(&mut self, id: LinkId, late: Duration, usual: Duration, now: Time) {
         if let Some(link) = self.link_mut(id) {
-            link.finished_job(late, usual);
+            link.finished_job(late, usual, now);
         }
     }
 
@@ -299,7 +299,7 @@ impl Servers {
         in_trouble
     }
 
-    /// A slow server gets no queries, so without a probe we would never see it recover.
+    /// A slow server may get no queries, and without a probe we would then never see it recover.
     pub fn due_a_probe(&self, bundle: Digest, now: Time) -> Option<LinkId> {
         let is_due = |link: &&Link| link.is_due_a_probe(now) && link.serves(bundle);
         let is_wanted = |link: &&Link| link.remote.is_none() || self.spill(bundle).is_some();
@@ -308,7 +308,7 @@ impl Servers {
 
     pub fn probed(&mut self, id: LinkId, now: Time) {
         if let Some(link) = self.link_mut(id) {
-            link.probed(now);
+            link.put_off_probe(now);
         }
     }
 }

@@ -20,8 +20,10 @@ const UNKNOWN_WAIT: f32 = 0.3;
 const ENOUGH_CHOICE: usize = 64;
 /// A job that has been to this many servers takes the best of any zone.
 const ZONE_TRIES: usize = 4;
-/// Until then it stays in its zone for a queue of this many safe waits (journal 4000).
-const WAIT_AT_HOME: f32 = 1.5;
+/// Until then it stays in its zone for a queue of this many turns, since few are longer (journal 6001).
+const TURNS_AT_HOME: f32 = 1.5;
+/// In safe waits, that queue is at least the first and at most the second.
+const SAFE_WAITS_AT_HOME: (f32, f32) = (0.5, 1.5);
 
 /// What a job needs of a server.
 #[derive(Clone, Copy)]
@@ -47,6 +49,9 @@ pub struct Needs<'a> {
     pub most_delay: Duration,
     /// Whether it has waited long enough for a server in our zone.
     pub may_leave_zone: bool,
+    /// Whether there are more queries than the servers can answer. One that left its zone for want of
+    /// room would then only take another's place.
+    pub is_flooded: bool,
     /// Its `turn` is only a guess, and it can wait. So only a count of jobs shows that a server has room.
     pub needs_a_lane: bool,
     /// Whether to ignore the servers' load.
@@ -68,9 +73,16 @@ impl Needs<'_> {
             depth: None,
             most_delay: Duration::MAX,
             may_leave_zone: false,
+            is_flooded: false,
             needs_a_lane: false,
             blind: false,
         }
+    }
+
+    fn wait_at_home(&self) -> Duration {
+        let (least, most) = SAFE_WAITS_AT_HOME;
+        let usual = self.turn.mul_f32(TURNS_AT_HOME);
+        usual.clamp(self.safe_wait.mul_f32(least), self.safe_wait.mul_f32(most))
     }
 
     fn allow(&self, link: &Link) -> bool {
@@ -170,10 +182,12 @@ pub fn route(
     };
     let best = best_of(spills);
     let will_do = |(cost, route): &(Cost, Route)| {
-        let is_bearable =
-            !spills && route.wait + route.lag <= needs.safe_wait.mul_f32(WAIT_AT_HOME);
-        !(cost.suspect || cost.leaving || cost.closed && needs.may_leave_zone)
-            && (!cost.too_full || is_bearable)
+        let has_room = match spills {
+            true => !cost.too_full,
+            false => route.wait + route.lag <= needs.wait_at_home(),
+        };
+        let has_room = has_room && !(cost.closed && needs.may_leave_zone);
+        !(cost.suspect || cost.leaving) && (has_room || needs.is_flooded && !spills)
     };
     let will_do = best.as_ref().is_some_and(will_do) && needs.tries < ZONE_TRIES;
     let other = if will_do { None } else { best_of(!spills) };
@@ -211,7 +225,9 @@ fn rate(
     let toll = unless_blind(link.toll(priority, fullness, turn, now));
     // A job that is in danger spares no other.
     let counted = if too_full && would_stop { Duration::ZERO } else { toll };
-    let mut delay = known.map_or(turn.mul_f32(UNKNOWN_WAIT), |wait| wait + counted) + lag;
+    // A gray server's queue is as unsure as its jobs' times are.
+    let queueing = |wait| wait + link.lag.delay(wait) + counted;
+    let mut delay = known.map_or(turn.mul_f32(UNKNOWN_WAIT), queueing) + lag;
     if let Some(most) =
         depth.map(|_| link.uncertainty(turn, recent.shared)).filter(|it| !it.is_zero())
     {

@@ -28,7 +28,6 @@ impl<C: Code, T> Tasks<C, T> {
         let budget = &self.cx.versions.get(code.digest())?.budget;
         let lead = schedule.timing.round_trip.max(LEAST_DEPTH);
         let (slack, left) = (schedule.slack.min(MOST_DEPTH), schedule.safe_start - now);
-        let is_flooded = || self.fairness.is_overloaded(now) && budget.stays_saturated();
         let depth = match why {
             _ if why == Reason::Hedge || role.is_parity() => return None,
             // Frontends that heard the same report would otherwise all send at the same moment.
@@ -46,7 +45,7 @@ impl<C: Code, T> Tasks<C, T> {
             _ if self.fairness.is_contended(now) || !head_start.is_zero() => {
                 slack.min(slack.mul_f32(0.15 + 0.1 * self.backlog.jitter) + *head_start)
             }
-            _ if is_flooded() => slack / 2,
+            _ if self.is_flooded(code.digest(), now) => slack / 2,
             // Servers' queues keep all frontends' queries in order, which backlogs cannot. To wait here
             // pays only where we hear of each job that runs long, and one such delays the next by much.
             _ => self.cx.servers.fewest_lanes_in_touch(code.digest()).map_or(MOST_DEPTH, |lanes| {

@@ -125,6 +125,11 @@ impl<C: Code, T> Tasks<C, T> {
             false => self.quarantine.jobs_allowed(hash(), self.copies.was_answered(tenant, hash())),
         };
         self.cx.servers.note_demand(code.digest(), now);
+        // Until its first review, a version would take full servers for idle ones, and double their load.
+        if self.cx.versions.get(code.digest()).is_none() {
+            let usage = self.cx.servers.usage(code.digest(), now);
+            self.cx.versions.get_or_add(&code).budget.review(usage, 0);
+        }
         let version = self.cx.versions.get_or_add(&code);
         let timing = version.latency.timing(Role::Model, expires - now);
         let schedule = Schedule::new(timing, now, expires);

@@ -9,7 +9,7 @@ use crate::frontend::plan::{LateChoice, Schedule, Use};
 use crate::frontend::servers::{Needs, Route, TaskId};
 use crate::frontend::versions::Version;
 use crate::protocol::Priority;
-use crate::{Code, Role, Time};
+use crate::{Code, Digest, Role, Time};
 
 /// A task goes to no more servers than this, however many reject it.
 const MOST_TRIES: usize = 10;
@@ -107,11 +107,8 @@ impl<C: Code, T> Tasks<C, T> {
         // Its last tries are for a smaller job, which goes first in any queue.
         let must_shrink = may_shrink && task.tries() + TRIES_KEPT >= MOST_TRIES;
         let left = if must_shrink { Duration::ZERO } else { expires - start };
-        // Patient work saturates servers too, but gets nobody refused.
-        let is_overloaded = version.budget.stays_saturated()
-            && self.fairness.is_overloaded(now)
-            && !task.had_trouble()
-            && !route.passes;
+        let is_overloaded =
+            self.is_flooded(task.code.digest(), now) && !task.had_trouble() && !route.passes;
         let (role, is_unlikely) = match version.late_choice(left, timing.width.lanes) {
             Some(choice) if task.role == Role::Model => choice.job(smaller, is_overloaded),
             // Parity is no gamble worth a place in a long queue.
@@ -147,6 +144,15 @@ impl<C: Code, T> Tasks<C, T> {
             .filter(|&at| at > start + timing.round_trip);
         let start_by = shrinks_at.unwrap_or(schedule.last_start);
         Attempt { role, schedule: *schedule, wait: route.wait, start_by, is_hopeless }
+    }
+
+    /// Whether the bundle's servers have more queries than they can answer, and not only for a moment.
+    /// Patient work saturates servers too, but gets nobody refused.
+    pub(super) fn is_flooded(&self, bundle: Digest, now: Time) -> bool {
+        self.cx.versions.get(bundle).is_some_and(|Version { budget, .. }| {
+            budget.stays_saturated() && self.fairness.is_overloaded(now)
+                || budget.is_saturated() && self.fairness.is_surge(now)
+        })
     }
 
     /// The longest queue that its server is to let the job join.
@@ -262,6 +268,7 @@ impl<C: Code, T> Tasks<C, T> {
             depth,
             most_delay: ((schedule.expires - schedule.timing.median) - now) / 2,
             may_leave_zone: now >= schedule.began + schedule.safe_wait(),
+            is_flooded: self.is_flooded(bundle, now),
             needs_a_lane: !schedule.timing.measured
                 && (schedule.is_patient(now) || task.priority.yields()),
             blind: self.rules.is_blind,

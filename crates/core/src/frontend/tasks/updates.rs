@@ -122,7 +122,7 @@ impl<C: Code, T> Tasks<C, T> {
         let late =
             usual.map(|it| (sample.service().saturating_sub(it.overdue + it.grace / 2), it.turn));
         let (late, turn) = late.unwrap_or_default();
-        self.cx.servers.finished_job(link, late, turn);
+        self.cx.servers.finished_job(link, late, turn, now);
         // A spot check runs only when its server has time to spare, so its time is not a query's.
         if flight.extra && flight.priority.yields() {
             return;
