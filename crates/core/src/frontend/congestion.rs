@@ -149,11 +149,13 @@ impl Congestion {
     }
 
     /// The seconds that a byte took while a queue stood, or 0. A trip with no queue takes `unqueued`.
+    /// The way is at least as quick as it has been since the last queue.
     fn pace_of_queues(&self, unqueued: Duration) -> f64 {
         let mut trips = self.trips.iter().rev();
         let Some(mut later) = trips.next() else { return 0.0 };
         let (mut uncounted, mut in_a_row, mut found_in_all) = (later, 0, Duration::ZERO);
         let (mut counted, mut time, mut bytes) = (0, Duration::ZERO, 0);
+        let (newest, mut pace_since) = (later, f64::INFINITY);
         for trip in trips {
             // One that was overtaken was held up by its own server or connection.
             if trip.end() > later.end() {
@@ -165,6 +167,11 @@ impl Congestion {
             } else {
                 (in_a_row, found_in_all) = (in_a_row + 1, found_in_all + found);
             }
+            if counted == 0 {
+                let time = (newest.end() - trip.end()) + ALLOWED_QUEUE;
+                let bytes = newest.bytes.so_far - trip.bytes.so_far;
+                pace_since = pace_since.min(time.as_secs_f64() / bytes as f64);
+            }
             if in_a_row >= JOBS_IN_A_ROW && found_in_all > STANDING.1 && counted < JOBS_FOR_RATE {
                 time += uncounted.end() - trip.end();
                 bytes += uncounted.bytes.so_far - trip.bytes.so_far;
@@ -172,7 +179,7 @@ impl Congestion {
             }
             later = trip;
         }
-        if bytes > 0 { time.as_secs_f64() / bytes as f64 } else { 0.0 }
+        if bytes > 0 { pace_since.min(time.as_secs_f64() / bytes as f64) } else { 0.0 }
     }
 
     fn time_for(&self, bytes: u64) -> Duration {
@@ -223,8 +230,15 @@ mod tests {
 
     /// Offers a job every 2 ms for 4 s. Each comes back 20 ms after its trip, which `took` gives.
     /// Returns the trips of those that found room, each with its turn.
-    fn play(mut took: impl FnMut(u64, Time) -> Duration) -> Vec<(u64, Duration)> {
-        let (mut congestion, ms) = (Congestion::default(), Duration::from_millis);
+    fn play(took: impl FnMut(u64, Time) -> Duration) -> Vec<(u64, Duration)> {
+        play_after(Congestion::default(), took)
+    }
+
+    fn play_after(
+        mut congestion: Congestion,
+        mut took: impl FnMut(u64, Time) -> Duration,
+    ) -> Vec<(u64, Duration)> {
+        let ms = Duration::from_millis;
         let (mut on_the_way, mut sent) = (Vec::<Trip>::new(), Vec::new());
         for turn in 0..2000 {
             let now = Time::ZERO + ms(1000 + 2 * turn);
@@ -254,6 +268,20 @@ mod tests {
         assert!(longest.1 <= Duration::from_millis(15), "{longest:?}");
 
         assert_eq!(during(1500..2000).count(), 500);
+    }
+
+    #[test]
+    fn a_rate_from_a_brief_trickle_soon_stops_holding_jobs_back() {
+        let (mut congestion, ms) = (Congestion::default(), Duration::from_millis);
+        for turn in 0..50 {
+            let (sent_at, took) =
+                (Time::ZERO + ms(12 * turn + 380), ms(if turn < 42 { 2 } else { 30 }));
+            let bytes = congestion.send(BYTES, sent_at);
+            congestion.record(Trip { sent_at, bytes, took, back_at: sent_at + took });
+        }
+        assert!(congestion.time_for(BYTES as u64) > ms(10));
+        let held_back = 2000 - play_after(congestion, |_, _| ms(2)).len();
+        assert!(held_back < 50, "{held_back}");
     }
 
     #[test]
