@@ -13,6 +13,7 @@ mod convolution;
 pub mod crew;
 mod input;
 mod layers;
+mod memory;
 mod network;
 mod planner;
 mod product;

@@ -14,6 +14,7 @@ use crate::convolution::Convolution;
 use crate::crew::{self, Crew, MOST_THREADS};
 use crate::input::{Images, Input};
 use crate::layers::{Average, HardSwish, MaxPool, Output, Pad};
+use crate::memory::allocate;
 use crate::quantised::{
     AveragePool, Combine, Dense, Depthwise, Excite, Lookup, Quantise, Squeeze, Winograd,
 };
@@ -22,7 +23,7 @@ use crate::separable::Separable;
 use crate::simd::{InstructionSet, Vector, with_vector};
 use crate::stem::Stem;
 use crate::unpack::Unpack;
-use crate::weights::{self, Weights};
+use crate::weights::Weights;
 
 pub struct Network {
     set: InstructionSet,
@@ -80,7 +81,7 @@ layers! {
     Dense Winograd Depthwise Lookup Combine AveragePool Squeeze Excite Output
 }
 
-/// What one run at a time needs. It takes memory only as it is used.
+/// What one run at a time needs.
 pub struct WorkingSpace {
     /// The output, the tensors, and each thread's scratch words.
     memory: MmapMut,
@@ -112,7 +113,7 @@ impl Network {
 
     pub fn working_space(&self) -> io::Result<WorkingSpace> {
         let words = |slots| self.plans.iter().map(|it| it.0.places(slots).1).max().unwrap_or(0);
-        let memory = weights::allocate_aligned(words(MOST_THREADS), words(1))?;
+        let memory = allocate(words(MOST_THREADS), words(1))?;
         Ok(WorkingSpace { memory, lists: Default::default() })
     }
 

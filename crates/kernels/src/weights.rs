@@ -5,36 +5,22 @@ use std::io;
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use memmap2::{Advice, MmapMut};
+use memmap2::MmapMut;
 use twox_hash::XxHash3_64;
 
+use crate::memory::allocate;
 use crate::simd::{InstructionSet, Vector, entered, prefetch, with_vector};
 
 // These count words.
 const LINE: usize = 16;
 const BLOCK: usize = 4 << 10;
 const AHEAD: usize = 16 << 10;
-const HUGE_PAGE: usize = 512 << 10;
 
 pub struct Weights {
     set: InstructionSet,
     memory: MmapMut,
     length: usize,
     checksums: Vec<u64>,
-}
-
-/// Zeros, on huge pages where Linux has them.
-pub fn allocate(words: usize) -> io::Result<MmapMut> {
-    let memory = MmapMut::map_anon(4 * words)?;
-    _ = memory.advise(Advice::HugePage);
-    Ok(memory)
-}
-
-/// At least so many words. Linux aligns only whole huge pages, and the last is one if it is mostly used.
-pub fn allocate_aligned(words: usize, used: usize) -> io::Result<MmapMut> {
-    let memory = MmapMut::map_anon(4 * words.max(1).next_multiple_of(HUGE_PAGE))?;
-    _ = memory.advise_range(Advice::HugePage, 0, 4 * ((used + HUGE_PAGE / 2) & !(HUGE_PAGE - 1)));
-    Ok(memory)
 }
 
 /// The rounds of xxHash32, on as many streams as fill the vector units. That takes under half of the
@@ -61,7 +47,7 @@ pub fn checksum(set: InstructionSet, words: &[f32]) -> u64 {
 
 impl Weights {
     pub fn new(set: InstructionSet, words: &[f32]) -> io::Result<Self> {
-        let (mut memory, length) = (allocate_aligned(words.len(), words.len())?, words.len());
+        let (mut memory, length) = (allocate(words.len(), words.len())?, words.len());
         memory[..4 * length].copy_from_slice(bytemuck::cast_slice(words));
         let checksums = words.chunks(BLOCK).map(|it| checksum(set, it)).collect();
         Ok(Self { set, memory, length, checksums })

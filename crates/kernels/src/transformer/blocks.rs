@@ -8,8 +8,8 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use memmap2::MmapMut;
 use twox_hash::XxHash3_64;
 
+use crate::memory::allocate;
 use crate::simd::Vector;
-use crate::weights;
 
 /// Outputs that are made together.
 pub const PANEL: usize = 64;
@@ -37,6 +37,7 @@ impl Packed {
 
 pub struct Blocks {
     memory: MmapMut,
+    bytes: usize,
     /// Each with its checksum.
     places: Vec<(Range<usize>, u64)>,
 }
@@ -49,14 +50,14 @@ pub struct Reader<'a> {
 
 impl Blocks {
     pub unsafe fn new<V: Vector>(Packed { words, places }: Packed) -> io::Result<Self> {
-        let mut memory = weights::allocate(words.len())?;
-        memory.copy_from_slice(bytemuck::cast_slice(&words));
+        let (mut memory, bytes) = (allocate(words.len(), words.len())?, 4 * words.len());
+        memory[..bytes].copy_from_slice(bytemuck::cast_slice(&words));
         let sealed = |it: Range<usize>| (it.clone(), unsafe { checksum::<V>(&words[it]) });
-        Ok(Self { memory, places: places.into_iter().map(sealed).collect() })
+        Ok(Self { memory, bytes, places: places.into_iter().map(sealed).collect() })
     }
 
     pub fn bytes(&self) -> usize {
-        self.memory.len()
+        self.bytes
     }
 
     pub unsafe fn are_whole<V: Vector>(&self) -> bool {

@@ -29,9 +29,10 @@ use self::blocks::Blocks;
 use self::float::Float;
 use self::phases::Phase;
 use self::tables::Sizes;
-use crate::crew::{self, Crew};
+use crate::crew::{self, Crew, MOST_THREADS};
+use crate::memory::allocate;
 use crate::simd::{InstructionSet, with_vector};
-use crate::{Failure, Images, weights};
+use crate::{Failure, Images};
 
 /// A model's patches and layers. The runtime keeps its head.
 pub struct Encoder {
@@ -56,7 +57,7 @@ struct Plan {
     phases: Vec<Phase>,
 }
 
-/// What one run of an encoder needs. It takes memory only as it is used.
+/// What one run of an encoder needs.
 pub struct EncoderSpace(MmapMut);
 
 impl Plans {
@@ -74,8 +75,9 @@ impl Plan {
 
 impl Encoder {
     pub fn working_space(&self) -> io::Result<EncoderSpace> {
-        let words = self.plans.for_each_shape.iter().map(|it| it.sizes.words()).max();
-        weights::allocate(words.unwrap_or(0)).map(EncoderSpace)
+        let plans = || self.plans.for_each_shape.iter();
+        let words = |threads| plans().map(|it| it.sizes.words(threads)).max().unwrap_or(0);
+        allocate(words(MOST_THREADS), words(1)).map(EncoderSpace)
     }
 
     /// Of the tensor that it gives.
@@ -120,7 +122,9 @@ impl Encoder {
             }
             _ => panic!("it takes another kind of image"),
         };
-        assert!(floats.len() == sizes.images * values && space.len() >= 4 * sizes.words());
+        assert!(
+            floats.len() == sizes.images * values && space.len() >= 4 * sizes.words(MOST_THREADS)
+        );
         let (weights, start) = (self.blocks.reader(), AtomicPtr::new(space.as_mut_ptr()));
         let tables = |image, slot| sizes.tables((floats, image), start.load(Relaxed).cast(), slot);
         let pieces = Vec::from_iter(phases.iter().map(|it| it.pieces(sizes)));

@@ -2,7 +2,6 @@
 
 use super::blocks::{PANEL, WIDEST};
 use super::product::{LARGEST_GROUP, ROWS};
-use crate::crew::MOST_THREADS;
 
 #[derive(Clone, Copy, Default, Hash)]
 pub struct Sizes {
@@ -82,11 +81,12 @@ impl Sizes {
         (shared.map(|it| whole(rows * it)), own.map(whole))
     }
 
-    pub fn words(&self) -> usize {
+    /// For so many threads.
+    pub fn words(&self, threads: usize) -> usize {
         let (shared, own) = self.lengths();
         let read_by_amx = WIDEST * (LARGEST_GROUP / 4 + WIDEST);
         self.images * shared.iter().sum::<usize>()
-            + MOST_THREADS * own.iter().sum::<usize>()
+            + threads * own.iter().sum::<usize>()
             + read_by_amx
     }
 
