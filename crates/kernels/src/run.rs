@@ -79,6 +79,12 @@ impl<'a> Run<'a> {
         self.lists.prepared.replace((self.phase, band)) != Some((self.phase, band))
     }
 
+    /// Whether this thread's last piece was the band before this one.
+    pub fn follows_on(&mut self, band: usize) -> bool {
+        let last = self.lists.prepared.replace((self.phase, band));
+        last.map(|(phase, band)| (phase, band + 1)) == Some((self.phase, band))
+    }
+
     /// For a layer that is one long piece. `None` if the run is to stop, and the layer unfinished.
     pub fn begin_band(&mut self, is_last: bool) -> Option<()> {
         self.weights.is_last_pass = is_last;

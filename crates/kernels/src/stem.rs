@@ -16,7 +16,7 @@ use crate::tensor::{Parts, Tensor, Window};
 
 const SIZE: usize = 3;
 const STRIDE: usize = 2;
-/// Of a band. Each also computes a row of the first layer above its own, and one below.
+/// Of a band. It needs a row of the first layer above its own and one below, so neighbours share two.
 const ROWS: usize = 33;
 /// No tile has more pixels. The last of a row goes past its end.
 const TILE: usize = 12;
@@ -84,6 +84,10 @@ impl Stem {
     fn pitches(&self) -> (usize, usize) {
         let width = self.output.width + TILE + SIZE;
         ((STRIDE * width).next_multiple_of(16), width * self.channels)
+    }
+
+    fn bands(&self) -> Parts {
+        Parts::new(self.output.height, ROWS)
     }
 
     pub fn scratch(&self) -> usize {
@@ -226,7 +230,8 @@ impl Stem {
         }
     }
 
-    unsafe fn band<V: Vector, const C: usize>(&self, band: Range<usize>, run: &mut Run) {
+    unsafe fn band<V: Vector, const C: usize>(&self, piece: usize, run: &mut Run) {
+        let (band, has_shared_rows) = (self.bands().get(piece), run.follows_on(piece));
         let (&Self { pads: [top, left, ..], output, .. }, source) = (self, run.source);
         let ([inputs, height, _], (pitch, wide_pitch)) = (source.shape(), self.pitches());
         let (weights, start) = (run.weights.read(self.weights.clone()), run.scratch(0));
@@ -234,10 +239,15 @@ impl Stem {
             [0, 1, 2].map(|row| start.wrapping_add(at + (first + row) % SIZE * pitch))
         };
         unsafe {
-            start.write_bytes(0, self.scratch());
-            let (wide_at, mut unread) = (SIZE * 4 * pitch, 0);
+            let wide_at = SIZE * 4 * pitch;
+            let (first, mut unread) = if has_shared_rows {
+                (band.start + 2, band.start * STRIDE + SIZE)
+            } else {
+                start.write_bytes(0, self.scratch());
+                (band.start, 0)
+            };
             // This counts the first layer's rows with their padding.
-            for row in band.start..band.end + 2 {
+            for row in first..band.end + 2 {
                 let wide = ring(wide_at, wide_pitch, row + 1);
                 if let Some(y) = row.checked_sub(1).filter(|&it| it < output.height) {
                     let rows = ring(0, 4 * pitch, y * STRIDE);
@@ -278,14 +288,13 @@ impl Stem {
 
 impl Pieces for Stem {
     fn count(&self) -> usize {
-        Parts::new(self.output.height, ROWS).count
+        self.bands().count
     }
 
     unsafe fn run<V: Vector>(&self, piece: usize, run: &mut Run) {
-        let band = Parts::new(self.output.height, ROWS).get(piece);
         match self.channels {
-            16 => unsafe { self.band::<V, 16>(band, run) },
-            _ => unsafe { self.band::<V, 32>(band, run) },
+            16 => unsafe { self.band::<V, 16>(piece, run) },
+            _ => unsafe { self.band::<V, 32>(piece, run) },
         }
     }
 }

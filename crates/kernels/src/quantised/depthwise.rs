@@ -354,11 +354,21 @@ impl Pieces for Depthwise {
                         })(self, factors, $places, (from, quads), ahead)
                     };
                 }
-                expand!(whole, 4, [4 8]);
+                // A wide tile has two quads, so an odd one gets a tile of its own.
+                macro_rules! expand_in_pairs {
+                    ($places:expr, $rows:literal, $pair:literal) => {{
+                        let (pairs, odd) = $places.split_at($places.len() & !1);
+                        expand!(pairs, $rows, [$rows $pair]);
+                        if !odd.is_empty() {
+                            expand!(odd, $rows, [$rows $rows]);
+                        }
+                    }};
+                }
+                expand_in_pairs!(whole, 4, 8);
                 match spare {
                     1 => expand!(last, 1, [3 9]),
                     2 => expand!(last, 2, [4 8]),
-                    3 => expand!(last, 3, [3 6]),
+                    3 => expand_in_pairs!(last, 3, 6),
                     _ => {}
                 }
                 weights = weights.add(panel.weights.len());
