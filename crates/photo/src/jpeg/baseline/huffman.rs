@@ -129,7 +129,9 @@ impl<'a> Codes<'a> {
     #[inline(always)]
     fn find(&self, window: u64) -> Option<(u8, u32)> {
         let start = (window >> (u64::BITS - LONGEST_CODE)) as u32;
-        let index = self.limits.iter().map(|&limit| u32::from(limit <= start)).sum::<u32>();
+        // The compiler would take a vector of comparisons apart, to add them one by one.
+        let passed = self.limits.iter().map(|&limit| limit.wrapping_sub(start + 1) >> 31);
+        let index = passed.sum::<u32>();
         let (offset, length) = (self.offsets.get(index as usize)?, index + 1);
         Some((*self.symbols.get(((start >> (LONGEST_CODE - length)) - offset) as usize)?, length))
     }

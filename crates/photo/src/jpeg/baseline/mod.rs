@@ -18,7 +18,7 @@ use fearless_simd::{Level, dispatch};
 
 use self::huffman::{Bits, QUARTERS, Tables};
 use self::progressive::Coefficients;
-use self::transform::{Basis, Blocks, LANES};
+use self::transform::{Basis, Blocks, Halfway, LANES};
 use super::scans::{Scan, next_marker};
 use super::{NONSENSE, PART_MISSING, Wanted, damage};
 use crate::file::{Encoding, Header, LEAST_USUAL_WIDTH, jpeg_segments};
@@ -38,6 +38,7 @@ pub struct Decoder<'a> {
     members: Vec<Member<'a>>,
     /// The blocks of [`LANES`] units: each component's, row by row.
     blocks: Vec<Blocks>,
+    halfway: Box<Halfway>,
     /// The first coefficient of each component's latest block.
     dc: [i16; 4],
     /// The pixels that come out, across and down: of the image, and of one unit.
@@ -132,6 +133,7 @@ impl<'a> Decoder<'a> {
             is_progressive,
             components,
             blocks: vec![Blocks::EMPTY; members.len()],
+            halfway: Box::default(),
             members,
             dc: [0; 4],
             size,
@@ -304,8 +306,9 @@ impl<'a> Decoder<'a> {
             for (index, blocks) in own.filter(|it| it.0 % across * LANES < columns.len() * across) {
                 let left = MARGIN + (columns.start * across + index % across * LANES) * width;
                 let top = (row % 2 * down + index / across) * height;
-                let plane = &mut plane[top * *stride + left..];
-                dispatch!(self.level, simd => blocks.transform(simd, &frame.quantisers, *bases, plane, *stride));
+                let (room, to) =
+                    (&mut *self.halfway, (&mut plane[top * *stride + left..], *stride));
+                dispatch!(self.level, simd => blocks.transform(simd, &frame.quantisers, *bases, room, to));
             }
         }
     }

@@ -14,6 +14,11 @@ pub const LANES: usize = 16;
 #[repr(align(64))]
 pub struct Blocks(pub [[i16; LANES]; 130]);
 
+/// Room for their values between the two passes, by row and column. It is kept, so that it is cleared only once.
+#[derive(Clone, Default)]
+#[repr(align(64))]
+pub struct Halfway([[[i32; LANES]; 8]; 8]);
+
 /// How a block's eight frequencies along one axis become its samples there.
 #[derive(Clone, Copy)]
 pub struct Basis {
@@ -123,20 +128,20 @@ impl Blocks {
         self.0[..64].fill([0; LANES]);
     }
 
-    /// Writes the blocks side by side at the start of `plane`, whose rows are `stride` long.
+    /// Writes the blocks side by side at the start of a plane, whose rows are so long.
     #[inline(always)]
     pub fn transform<S: Simd>(
         &self,
         simd: S,
         quantisers: &[i32; 64],
         [across, down]: [Basis; 2],
-        plane: &mut [u8],
-        stride: usize,
+        room: &mut Halfway,
+        to: (&mut [u8], usize),
     ) {
         // The compiler makes much better code of constants.
         match [across.samples, down.samples] {
-            [8, 8] => self.transform_by(simd, quantisers, [Basis::of(8); 2], plane, stride),
-            _ => self.transform_by(simd, quantisers, [across, down], plane, stride),
+            [8, 8] => self.transform_by(simd, quantisers, [Basis::of(8); 2], room, to),
+            _ => self.transform_by(simd, quantisers, [across, down], room, to),
         }
     }
 
@@ -146,14 +151,13 @@ impl Blocks {
         simd: S,
         quantisers: &[i32; 64],
         [across, down]: [Basis; 2],
-        plane: &mut [u8],
-        stride: usize,
+        Halfway(rows): &mut Halfway,
+        (plane, stride): (&mut [u8], usize),
     ) {
         /// The first pass keeps this many bits of fraction.
         const KEPT: u32 = 2;
 
         let zero = i32x16::splat(simd, 0);
-        let mut rows = [[zero; 8]; 8];
         for column in 0..8 {
             let mut values = [zero; 8];
             for row in 0..8 {
@@ -161,11 +165,16 @@ impl Blocks {
                 values[row] =
                     i32x16::from_fn(simd, |lane| self.0[at][lane].into()) * quantisers[at];
             }
-            for (row, sample) in rows.iter_mut().zip(down.apply(values, down.bits - KEPT)) {
-                row[column] = sample;
+            let samples = down.apply(values, down.bits - KEPT);
+            for row in 0..8 {
+                rows[row][column] = samples[row].into();
             }
         }
-        for (row, &values) in rows[..down.samples].iter().enumerate() {
+        for (row, halfway) in rows[..down.samples].iter().enumerate() {
+            let mut values = [zero; 8];
+            for column in 0..8 {
+                values[column] = i32x16::from_slice(simd, &halfway[column]);
+            }
             let [a, b, c, d, e, f, g, h] = across.apply(values, across.bits + KEPT + 3);
             let (left, line) = (packed([a, b, c, d]), &mut plane[row * stride..]);
             match across.samples {
