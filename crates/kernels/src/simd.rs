@@ -12,6 +12,8 @@ pub trait Vector: Copy {
     unsafe fn enter<T>(kernel: impl FnOnce() -> T) -> T;
 
     unsafe fn splat(word: f32) -> Self;
+    /// Two neighbouring words, again and again.
+    unsafe fn splat_two(from: *const f32) -> Self;
     unsafe fn load(from: *const f32) -> Self;
     unsafe fn store(self, to: *mut f32);
     unsafe fn add(self, other: Self) -> Self;
@@ -50,6 +52,8 @@ pub trait Vector: Copy {
     unsafe fn shift_right_signed(self, bits: Self) -> Self;
     /// All arithmetic on integers and halves wraps around.
     unsafe fn add_integers(self, other: Self) -> Self;
+    /// The sum of each two neighbouring integers: its own, and then the other's.
+    unsafe fn add_neighbours(self, other: Self) -> Self;
     unsafe fn sub_integers(self, other: Self) -> Self;
     unsafe fn mul_integers(self, other: Self) -> Self;
     unsafe fn add_halves(self, other: Self) -> Self;

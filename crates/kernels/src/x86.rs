@@ -36,6 +36,7 @@ macro_rules! implement_256_bits {
     ($vector:ident, $features:literal, $saturates:literal, $bytes:ident, $halves:ident) => {
         implement! { $vector(__m256), $features, $saturates,
             fn splat(word: f32) -> Self { Self(_mm256_set1_ps(word)) }
+            fn splat_two(from: *const f32) -> Self { cast(_mm256_set1_epi64x(from.cast::<i64>().read_unaligned())) }
             fn load(from: *const f32) -> Self { Self(_mm256_loadu_ps(from)) }
             fn store(self, to: *mut f32) { _mm256_storeu_ps(to, self.0) }
             fn add(self, other: Self) -> Self { Self(_mm256_add_ps(self.0, other.0)) }
@@ -55,6 +56,9 @@ macro_rules! implement_256_bits {
             fn shift_left(self, bits: Self) -> Self { cast(_mm256_sllv_epi32(cast(self), cast(bits))) }
             fn shift_right(self, bits: Self) -> Self { cast(_mm256_srlv_epi32(cast(self), cast(bits))) }
             fn add_integers(self, other: Self) -> Self { cast(_mm256_add_epi32(cast(self), cast(other))) }
+            fn add_neighbours(self, other: Self) -> Self {
+                cast(_mm256_permute4x64_epi64::<0b11_01_10_00>(_mm256_hadd_epi32(cast(self), cast(other))))
+            }
             fn max_bytes(self, other: Self) -> Self { cast(_mm256_max_epu8(cast(self), cast(other))) }
             fn to_floats(self) -> Self { Self(_mm256_cvtepi32_ps(cast(self))) }
             fn to_integers(self) -> Self { cast(_mm256_cvtps_epi32(self.0)) }
@@ -114,6 +118,7 @@ implement_256_bits!(
 
 implement! { Avx512(__m512), "avx512f,avx512bw,avx512dq,avx512vl,avx512vnni,popcnt", false,
     fn splat(word: f32) -> Self { Self(_mm512_set1_ps(word)) }
+    fn splat_two(from: *const f32) -> Self { cast(_mm512_set1_epi64(from.cast::<i64>().read_unaligned())) }
     fn load(from: *const f32) -> Self { Self(_mm512_loadu_ps(from)) }
     fn store(self, to: *mut f32) { _mm512_storeu_ps(to, self.0) }
     fn add(self, other: Self) -> Self { Self(_mm512_add_ps(self.0, other.0)) }
@@ -131,6 +136,12 @@ implement! { Avx512(__m512), "avx512f,avx512bw,avx512dq,avx512vl,avx512vnni,popc
     fn shift_left(self, bits: Self) -> Self { cast(_mm512_sllv_epi32(cast(self), cast(bits))) }
     fn shift_right(self, bits: Self) -> Self { cast(_mm512_srlv_epi32(cast(self), cast(bits))) }
     fn add_integers(self, other: Self) -> Self { cast(_mm512_add_epi32(cast(self), cast(other))) }
+    fn add_neighbours(self, other: Self) -> Self {
+        let even = _mm512_setr_epi32(0, 2, 4, 6, 8, 10, 12, 14, 16, 18, 20, 22, 24, 26, 28, 30);
+        let odd = _mm512_add_epi32(even, _mm512_set1_epi32(1));
+        let (a, b) = (cast(self), cast(other));
+        cast(_mm512_add_epi32(_mm512_permutex2var_epi32(a, even, b), _mm512_permutex2var_epi32(a, odd, b)))
+    }
     fn max_bytes(self, other: Self) -> Self { cast(_mm512_max_epu8(cast(self), cast(other))) }
     fn to_floats(self) -> Self { Self(_mm512_cvtepi32_ps(cast(self))) }
     fn to_integers(self) -> Self { cast(_mm512_cvtps_epi32(self.0)) }

@@ -33,21 +33,31 @@ impl Dense {
         input: Layout,
         ending: Ending,
     ) -> Self {
-        let vectors = (filter.outputs() / filter.groups).div_ceil(set.lanes());
-        let widest = match set.lanes() {
-            8 => 2,
-            _ if vectors.is_multiple_of(4) || set == InstructionSet::Amx => 4,
-            _ => 3,
+        let (all, pixels) = (filter.outputs().div_ceil(set.lanes()), ending.output.pixels());
+        // The first so many vectors of outputs, in panels.
+        let parts = |count: usize| {
+            let vectors = (filter.outputs() / filter.groups).div_ceil(set.lanes()).min(count);
+            let widest = match set.lanes() {
+                8 => 2,
+                _ if vectors.is_multiple_of(4) || set == InstructionSet::Amx => 4,
+                _ => 3,
+            };
+            (count > 0)
+                .then(|| Parts::new(count, widest.min(vectors)))
+                .into_iter()
+                .flat_map(Parts::iter)
         };
-        let panels = Parts::new(filter.outputs().div_ceil(set.lanes()), widest.min(vectors));
-        let band = (ending.output.pixels() * panels.count / PIECES).clamp(BAND, 4 * BAND);
-        let mut packer = Packer::new((filter, input), set, panels.iter());
+        let mut packer = Packer::new((filter, input), set, parts(all));
         if set == InstructionSet::Amx {
             packer.tile();
         }
+        let plain = if pixels > 1 && packer.can_fold() { all - 2 } else { all };
         // That of the tallest tile where products saturate.
         let height = |vectors: &Range<usize>| if vectors.len() == 1 { 8 } else { 3 };
-        let panels = panels.iter().map(|it| packer.pack(packed, it.clone(), height(&it))).collect();
+        let mut panels =
+            Vec::from_iter(parts(plain).map(|it| packer.pack(packed, it.clone(), height(&it))));
+        panels.extend((plain < all).then(|| packer.fold(packed, plain..all)));
+        let band = (pixels * panels.len() / PIECES).clamp(BAND, 4 * BAND);
         let (stride, bands) = (filter.window.stride, ending.output.bands(band));
         Self { input, stride, matrix: packer.finish(), panels, bands, ending }
     }
@@ -104,7 +114,13 @@ impl Dense {
     }
 
     /// Tiles of two heights fit any band.
-    unsafe fn tiles<V: Vector, const TALL: usize, const SHORT: usize, const N: usize>(
+    unsafe fn tiles<
+        V: Vector,
+        const TALL: usize,
+        const SHORT: usize,
+        const N: usize,
+        const IS_FOLDED: bool,
+    >(
         &self,
         panel: &Panel,
         run: &mut Run,
@@ -125,13 +141,13 @@ impl Dense {
                     let (places, length) = (rest, tiles.length(tile));
                     rest = rest.get_unchecked(length..);
                     match length == TALL {
-                        true => Self::tile::<V, TALL, N>(
+                        true => Self::tile::<V, TALL, N, IS_FOLDED>(
                             places.get_unchecked(..TALL),
                             panel,
                             at,
                             &mut ahead,
                         ),
-                        false => Self::tile::<V, SHORT, N>(
+                        false => Self::tile::<V, SHORT, N, IS_FOLDED>(
                             places.get_unchecked(..length),
                             panel,
                             at,
@@ -145,7 +161,7 @@ impl Dense {
 
     /// With fewer than `M` places, the last is done again.
     #[inline(always)]
-    unsafe fn tile<V: Vector, const M: usize, const N: usize>(
+    unsafe fn tile<V: Vector, const M: usize, const N: usize, const IS_FOLDED: bool>(
         places: &[(u32, u32)],
         panel: Factors,
         (input, writer): (*mut f32, Writer),
@@ -157,7 +173,10 @@ impl Dense {
             for (m, pixel) in pixels.iter_mut().enumerate() {
                 *pixel = input.add(place(m).0 as usize);
             }
-            let sums = panel.multiply::<V, M, N>(pixels, ahead);
+            let sums = match IS_FOLDED {
+                true => panel.multiply_folded::<V, M, N>(pixels, ahead),
+                false => panel.multiply::<V, M, N>(pixels, ahead),
+            };
             for (m, output) in outputs.iter_mut().enumerate() {
                 *output = place(m).1 as usize;
             }
@@ -190,16 +209,17 @@ impl Pieces for Dense {
             (SIDE, _, vectors, _) if is_on_amx => {
                 specialise!(N = vectors, [1 2 3 4], Self::strips::<V, N>)
             }
-            (8, _, 2, 1) => Self::tiles::<V, 1, 1, 2>,
-            (8, _, 1, _) => Self::tiles::<V, 8, 7, 1>,
-            (8, true, ..) => Self::tiles::<V, 3, 2, 2>,
-            (8, false, ..) => Self::tiles::<V, 6, 5, 2>,
-            (_, _, 1, _) => Self::tiles::<V, 8, 7, 1>,
-            (_, _, 2, _) => Self::tiles::<V, 8, 7, 2>,
-            (_, _, 3, 1) => Self::tiles::<V, 1, 1, 3>,
-            (_, _, 3, _) => Self::tiles::<V, 8, 7, 3>,
-            (.., 1) => Self::tiles::<V, 1, 1, 4>,
-            _ => Self::tiles::<V, 6, 5, 4>,
+            (8, _, 2, 1) => Self::tiles::<V, 1, 1, 2, false>,
+            (8, _, 1, _) => Self::tiles::<V, 8, 7, 1, false>,
+            (8, true, ..) => Self::tiles::<V, 3, 2, 2, false>,
+            (8, false, ..) => Self::tiles::<V, 6, 5, 2, false>,
+            _ if panel.is_folded => Self::tiles::<V, 8, 7, 2, true>,
+            (_, _, 1, _) => Self::tiles::<V, 8, 7, 1, false>,
+            (_, _, 2, _) => Self::tiles::<V, 8, 7, 2, false>,
+            (_, _, 3, 1) => Self::tiles::<V, 1, 1, 3, false>,
+            (_, _, 3, _) => Self::tiles::<V, 8, 7, 3, false>,
+            (.., 1) => Self::tiles::<V, 1, 1, 4, false>,
+            _ => Self::tiles::<V, 6, 5, 4, false>,
         };
         unsafe { tiles(self, panel, run) }
         if bands.count == 1 {

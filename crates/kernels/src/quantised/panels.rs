@@ -27,6 +27,8 @@ pub struct Panel {
     pub weights: Range<usize>,
     /// Where its group's channels begin in a pixel.
     pub first_word: usize,
+    /// Whether it was [folded](Packer::fold).
+    pub is_folded: bool,
     sorted: Counts,
 }
 
@@ -134,7 +136,28 @@ impl<'a> Packer<'a> {
         }
         let sorted =
             if set.saturates() { sort(packed, (at, width), pixels) } else { Counts::default() };
-        Panel { vectors, weights: start..packed.len(), first_word, sorted }
+        Panel { vectors, weights: start..packed.len(), first_word, is_folded: false, sorted }
+    }
+
+    /// Whether the last vector of outputs is half empty, and the last two can be [folded](Self::fold).
+    pub fn can_fold(&self) -> bool {
+        let (outputs, lanes) = (self.filter.outputs(), self.set.lanes());
+        let (pairs, odd) = self.rows.as_chunks::<2>();
+        self.set == InstructionSet::Avx512
+            && (self.filter.groups == 1 && outputs > lanes)
+            && (1..=lanes / 2).contains(&(outputs % lanes))
+            && odd.is_empty()
+            && pairs.iter().all(|[a, b]| self.offset(a) + 1 == self.offset(b))
+    }
+
+    /// Packs the last two vectors of outputs. Each two rows become three vectors in place of four, in which
+    /// an output has two neighbouring words (journal 6302).
+    pub fn fold(&self, packed: &mut Vec<f32>, vectors: Range<usize>) -> Panel {
+        let (panel, width) = (self.pack(packed, vectors, 0), 2 * self.set.lanes());
+        for rows in packed.split_off(panel.weights.start + 2 * width).chunks(2 * width) {
+            packed.extend((0..width / 4 * 3).flat_map(|it| [rows[it], rows[width + it]]));
+        }
+        Panel { weights: panel.weights.start..packed.len(), is_folded: true, ..panel }
     }
 
     pub fn finish(self) -> Panels {
@@ -227,6 +250,39 @@ impl Factors<'_> {
                     }
                 }
                 row = row.add(N * V::LANES);
+            }
+            sums
+        }
+    }
+
+    /// The same for a folded panel, whose `N` is two.
+    #[inline(always)]
+    pub unsafe fn multiply_folded<V: Vector, const M: usize, const N: usize>(
+        self,
+        pixels: [*const f32; M],
+        ahead: &mut Prefetcher,
+    ) -> [[V; N]; M] {
+        let pairs = self.offsets.as_chunks::<2>().0;
+        unsafe {
+            let zero = V::splat(0.0);
+            let (mut halves, mut row) = ([[zero; 3]; M], self.start.add(2 * N * V::LANES));
+            std::hint::assert_unchecked(!pairs.is_empty());
+            for &[offset, _] in pairs {
+                ahead.steps(2);
+                let weights = load::<V, 3>(row);
+                for m in 0..M {
+                    let bytes = V::splat_two(pixels[m].add(offset as usize));
+                    for n in 0..3 {
+                        halves[m][n] = halves[m][n].add_byte_products(bytes, weights[n]);
+                    }
+                }
+                row = row.add(3 * V::LANES);
+            }
+            let mut sums = [load::<V, N>(self.start); M];
+            for m in 0..M {
+                let [a, b, c] = halves[m];
+                sums[m][0] = sums[m][0].add_integers(a.add_neighbours(b));
+                sums[m][N - 1] = sums[m][N - 1].add_integers(c.add_neighbours(zero));
             }
             sums
         }
