@@ -46,6 +46,8 @@ pub trait Vector: Copy {
     unsafe fn add_half_products(self, a: Self, b: Self) -> Self;
     unsafe fn and(self, other: Self) -> Self;
     unsafe fn or(self, other: Self) -> Self;
+    /// The high half of each of its words, and the low half of the other's.
+    unsafe fn with_low_halves(self, other: Self) -> Self;
     /// Each word by its own count. One of 32 or more gives zero.
     unsafe fn shift_left(self, bits: Self) -> Self;
     unsafe fn shift_right(self, bits: Self) -> Self;

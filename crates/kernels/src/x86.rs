@@ -53,6 +53,7 @@ macro_rules! implement_256_bits {
             fn add_half_products(self, a: Self, b: Self) -> Self { cast($halves(cast(self), cast(a), cast(b))) }
             fn and(self, other: Self) -> Self { cast(_mm256_and_si256(cast(self), cast(other))) }
             fn or(self, other: Self) -> Self { cast(_mm256_or_si256(cast(self), cast(other))) }
+            fn with_low_halves(self, other: Self) -> Self { cast(_mm256_blend_epi16::<0x55>(cast(self), cast(other))) }
             fn shift_left(self, bits: Self) -> Self { cast(_mm256_sllv_epi32(cast(self), cast(bits))) }
             fn shift_right(self, bits: Self) -> Self { cast(_mm256_srlv_epi32(cast(self), cast(bits))) }
             fn add_integers(self, other: Self) -> Self { cast(_mm256_add_epi32(cast(self), cast(other))) }
@@ -133,6 +134,7 @@ implement! { Avx512(__m512), "avx512f,avx512bw,avx512dq,avx512vl,avx512vnni,popc
     fn add_half_products(self, a: Self, b: Self) -> Self { cast(_mm512_dpwssd_epi32(cast(self), cast(a), cast(b))) }
     fn and(self, other: Self) -> Self { cast(_mm512_and_si512(cast(self), cast(other))) }
     fn or(self, other: Self) -> Self { cast(_mm512_or_si512(cast(self), cast(other))) }
+    fn with_low_halves(self, other: Self) -> Self { cast(_mm512_mask_blend_epi16(0x5555_5555, cast(self), cast(other))) }
     fn shift_left(self, bits: Self) -> Self { cast(_mm512_sllv_epi32(cast(self), cast(bits))) }
     fn shift_right(self, bits: Self) -> Self { cast(_mm512_srlv_epi32(cast(self), cast(bits))) }
     fn add_integers(self, other: Self) -> Self { cast(_mm512_add_epi32(cast(self), cast(other))) }

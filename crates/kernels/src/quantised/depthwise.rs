@@ -223,7 +223,8 @@ impl Depthwise {
         }
     }
 
-    /// Lays the weights out for each byte of a quad at which a window may begin.
+    /// Lays the weights out for each byte of a quad at which a window may begin. Three rows fit one
+    /// word even if they lie in two quads, since they take different halves of those.
     unsafe fn shift_taps<V: Vector, const SIZE: usize>(&self, weights: *const f32, to: *mut f32) {
         let (parts, each) = (self.parts, SIZE * V::LANES);
         unsafe {
@@ -237,9 +238,14 @@ impl Depthwise {
                         let (up, down) = (V::splat_bits(8 * byte), V::splat_bits(32 - 8 * byte));
                         let to = to.add((2 * byte as usize * parts + part) * each);
                         for x in 0..SIZE {
-                            low[x].shift_left(up).store(to.add(x * V::LANES));
+                            let first = low[x].shift_left(up);
                             let second = high[x].shift_left(up).or(low[x].shift_right(down));
-                            second.store(to.add(parts * each + x * V::LANES));
+                            if SIZE > 4 {
+                                first.store(to.add(x * V::LANES));
+                                second.store(to.add(parts * each + x * V::LANES));
+                            } else {
+                                first.or(second).store(to.add(x * V::LANES));
+                            }
                         }
                     }
                 }
@@ -260,22 +266,31 @@ impl Depthwise {
                 let [bias, ratio] = load::<V, 2>(at.header);
                 for y in 0..at.rows {
                     let (quad, byte) = ((at.top + y * STRIDE) / 4, (at.top + y * STRIDE) % 4);
-                    let passes = if byte + SIZE > 4 { 2 * parts } else { parts };
+                    let passes = SIZE.div_ceil(4) * parts;
                     let taps = at.taps.add(2 * byte * parts * SIZE * V::LANES);
                     let mut from = at.quads.add(quad * pitch + first * STRIDE * V::LANES);
                     let mut to = at.output.add((y * width + first) * V::LANES / 4);
                     std::hint::assert_unchecked(passes > 0);
                     for _ in 0..runs {
                         let mut sums = [bias; N];
-                        for pass in 0..passes {
-                            let from = if pass < parts { from } else { from.add(pitch) };
-                            let taps = load::<V, SIZE>(taps.add(pass * SIZE * V::LANES));
-                            for (x, sum) in sums.iter_mut().enumerate() {
-                                for (column, &taps) in taps.iter().enumerate() {
-                                    let quads = V::load(from.add((x * STRIDE + column) * V::LANES));
-                                    *sum = sum.add_byte_products(quads, taps);
+                        macro_rules! add {
+                            (|$at:ident| $quads:expr) => {
+                                for pass in 0..passes {
+                                    let from = if pass < parts { from } else { from.add(pitch) };
+                                    let taps = load::<V, SIZE>(taps.add(pass * SIZE * V::LANES));
+                                    for (x, sum) in sums.iter_mut().enumerate() {
+                                        for (column, &taps) in taps.iter().enumerate() {
+                                            let $at = from.add((x * STRIDE + column) * V::LANES);
+                                            *sum = sum.add_byte_products($quads, taps);
+                                        }
+                                    }
                                 }
-                            }
+                            };
+                        }
+                        if SIZE < 4 && byte + SIZE > 4 {
+                            add!(|at| V::load(at).with_low_halves(V::load(at.add(pitch))))
+                        } else {
+                            add!(|at| V::load(at))
                         }
                         macro_rules! store {
                             ($round:ident, $zero:expr) => {{
