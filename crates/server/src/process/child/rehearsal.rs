@@ -2,8 +2,9 @@
 //!
 //! Any page that it misses comes in with dozens of neighbours, and each job must then read them all.
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use rustix::net::{Shutdown, shutdown};
+use tailcut_bundle::answers::stripes;
 use tailcut_core::Role;
 use tailcut_photo::decode_job;
 use tailcut_runtime::{Alignment, CodeReader};
@@ -29,24 +30,19 @@ pub fn run(
             _ = std::hint::black_box(decode_job(&loaded.bundle, Role::Model, photo));
         }
         let reply = serve_one_job(loaded, code, in_idle_time)?;
-        let is_whole = reply.is_none_or(|it| it.changes.is_empty());
-        ensure!(is_whole || loaded.runtime.may_change_itself(), Damaged::Weights);
+        ensure!(reply.changes.is_empty() || loaded.runtime.may_change_itself(), Damaged::Weights);
     }
     Ok(())
 }
 
-/// Returns `None` for a model whose rows fit in a job only as pixels, and not as floats.
-fn serve_one_job(
-    loaded: &mut Loaded,
-    code: &mut CodeReader,
-    in_idle_time: bool,
-) -> Result<Option<Reply>> {
+/// Its row has pixels, as a photo's does. Warming the model has used the code for floats.
+fn serve_one_job(loaded: &mut Loaded, code: &mut CodeReader, in_idle_time: bool) -> Result<Reply> {
     let ((ours, theirs), (mut buffer, _)) = (Channel::pair()?, Buffer::create()?);
-    let (input_bytes, alignment) = (loaded.bundle.input_bytes(Role::Model), Alignment::Aligned);
-    let Some(input) = buffer.bytes().get_mut(..input_bytes) else { return Ok(None) };
-    input.fill(1);
+    let row = stripes(&loaded.bundle, Role::Model, 0);
+    let (input_bytes, alignment) = (row.len(), Alignment::Aligned);
+    buffer.bytes().get_mut(..input_bytes).context("its input is too long")?.copy_from_slice(&row);
     ours.send(&Run { parity_size: None, input_bytes, alignment, seed: 0, in_idle_time }, &[])?;
     shutdown(&ours, Shutdown::Write)?;
     loaded.serve(&Channel(theirs), &mut buffer, code)?;
-    Ok(Some(postcard::from_bytes(buffer.bytes())?))
+    Ok(postcard::from_bytes(buffer.bytes())?)
 }
