@@ -467,8 +467,17 @@ def assert_answers_only_after_noticing(server, fleet, path, images):
 @pytest.mark.parametrize(
     ("build", "layer"),
     [(mobile, it) for it in (0, 7, 17, 18)]
-    + [(partial(mobile_in_int8, largest_weight=64), it) for it in (7, 8, 9)],
-    ids=["first", "depthwise", "sparse", "last", "expansion", "depthwise in int8", "projection"],
+    + [(partial(mobile_in_int8, largest_weight=64), it) for it in (7, 8, 9, 22)],
+    ids=[
+        "first",
+        "depthwise",
+        "sparse",
+        "last",
+        "expansion",
+        "depthwise in int8",
+        "folded",
+        "projection",
+    ],
 )
 def test_no_answer_leaves_with_a_flipped_bit(nodes, build, layer):
     path, server, fleet, images = serve(nodes, build, (24, 24))
@@ -476,7 +485,8 @@ def test_no_answer_leaves_with_a_flipped_bit(nodes, build, layer):
     filters = [it for it in onnx.load(path).graph.initializer if len(it.dims) == 4]
     weights = numpy_helper.to_array(filters[layer])
     # In int8, the kernels keep four channels of each output together, or four taps of a column.
-    together = weights.swapaxes(2, 3).reshape(len(weights), -1)[:4, :4]
-    word = weights[-1, -1, 0, 0] if build is mobile else together
-    assert flip(server.process.pid, word.tobytes(), bit=0)
+    # Where they fold a panel, it is eight channels.
+    rows = weights.swapaxes(2, 3).reshape(len(weights), -1)
+    words = [weights[-1, -1, 0, 0]] if build is mobile else [rows[:4, :4], rows[:4, :8]]
+    assert any(flip(server.process.pid, it.tobytes(), bit=0) for it in words)
     assert_answers_only_after_noticing(server, fleet, path, images)
