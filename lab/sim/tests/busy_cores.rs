@@ -72,3 +72,28 @@ fn a_quick_model_leaves_a_full_zone_long_before_its_deadline() {
         play(&workload, |it| [it.summary.p999_ms.unwrap(), it.summary.cross_zone]);
     assert!(slowest < 32.0 && crossed < 0.02, "{slowest}, {crossed}");
 }
+
+#[test]
+fn smaller_jobs_make_up_for_a_restarting_server_though_the_rest_are_saturated() {
+    let workload = format!(
+        "duration_s = 4\nwarmup_s = 2\n{ZONES}
+        service = {{ lanes = 2, median_ms = 5, sigma = 0.25, fixed_share = 0.1 }}
+        traffic = {{ qps = [[0, 1930]] }}
+        faults = [{{ kind = 'kill', target = 'server', at_s = 0, for_s = 3 }}]"
+    );
+    let [missed] = play(&workload, |it| [it.summary.missed]);
+    assert!(missed < 0.001, "{missed}");
+}
+
+#[test]
+fn a_flooded_zone_uses_the_others_free_lanes_as_soon_as_they_have_any() {
+    let workload = format!(
+        "duration_s = 4\nwarmup_s = 1\n{ZONES}
+        service = {{ lanes = 2, median_ms = 15, sigma = 0.25, fixed_share = 0.1 }}
+        traffic = {{ qps = [[0, 2500], [2, 2500], [2, 500]], zone_weights = [4, 1, 1] }}"
+    );
+    let [missed] = play(&workload, |it| {
+        [it.summary.seconds[2..].iter().map(|it| (it.offered - it.answered()) as f64).sum()]
+    });
+    assert!(missed < 14.0, "{missed}");
+}

@@ -73,9 +73,12 @@ impl Fairness {
         self.refused.at(now) > OVERLOAD * self.all.at(now) && self.refusals.at(now) > BURST
     }
 
-    /// Whether the overload is too large to be chance, however lately it began.
+    /// Whether one tenant's overload is too large to be chance, however lately it began. Where several
+    /// contend, the frontend that shed first would leave its lanes to the others (journal 6001).
     pub fn is_surge(&self, now: Time) -> bool {
-        self.refused.at(now) > SURGE * self.all.at(now) && self.refusals.at(now) > 2.0 * BURST
+        self.refused.at(now) > SURGE * self.all.at(now)
+            && self.refusals.at(now) > 2.0 * BURST
+            && !self.is_contended(now)
     }
 
     /// Whether there is overload, and some tenant but the largest has lately had queries.

@@ -47,8 +47,7 @@ impl Rebuilt {
     pub fn used(&self, stays_saturated: bool) -> f32 {
         let over = |reviews| {
             let (now, then) = (self.tally, self.past.get(reviews).copied().unwrap_or_default());
-            // In lasting overload they would be too few with no failure at all.
-            let lost = if stays_saturated { 0.0 } else { (now.lost - then.lost) as f32 };
+            let lost = (now.lost - then.lost) as f32;
             let allowed =
                 self.most * (ALLOWED * (now.answers - then.answers) as f32 + FOR_LOST * lost);
             (now.smaller_jobs - then.smaller_jobs + 1) as f32 / allowed

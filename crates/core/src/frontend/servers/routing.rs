@@ -49,8 +49,8 @@ pub struct Needs<'a> {
     pub most_delay: Duration,
     /// Whether it has waited long enough for a server in our zone.
     pub may_leave_zone: bool,
-    /// Whether there are more queries than the servers can answer. One that left its zone for want of
-    /// room would then only take another's place.
+    /// Whether there are more queries than our servers can answer. It then leaves its zone only for a
+    /// free lane, since in a queue it would take another's place.
     pub is_flooded: bool,
     /// Its `turn` is only a guess, and it can wait. So only a count of jobs shows that a server has room.
     pub needs_a_lane: bool,
@@ -181,16 +181,18 @@ pub fn route(
         Some(best)
     };
     let best = best_of(spills);
-    let will_do = |(cost, route): &(Cost, Route)| {
+    let is_sound = |(cost, _): &(Cost, Route)| !(cost.suspect || cost.leaving);
+    let will_do = |best @ (cost, route): &(Cost, Route)| {
         let has_room = match spills {
             true => !cost.too_full,
             false => route.wait + route.lag <= needs.wait_at_home(),
         };
-        let has_room = has_room && !(cost.closed && needs.may_leave_zone);
-        !(cost.suspect || cost.leaving) && (has_room || needs.is_flooded && !spills)
+        is_sound(best) && has_room && !(cost.closed && needs.may_leave_zone)
     };
     let will_do = best.as_ref().is_some_and(will_do) && needs.tries < ZONE_TRIES;
+    let stays = needs.is_flooded && !spills && best.as_ref().is_some_and(is_sound);
     let other = if will_do { None } else { best_of(!spills) };
+    let other = other.filter(|(_, route)| !stays || route.wait.is_zero());
     Some(best.into_iter().chain(other).reduce(|a, b| if b.0 < a.0 { b } else { a })?.1)
 }
 
