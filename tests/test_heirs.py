@@ -1,16 +1,17 @@
 """A fleet has been restored, copied or moved, and then loses etcd or gives an order."""
 
 import re
+from pathlib import Path
 
 import pytest
 
 from etcd import Etcd
-from fleets import DEMO_BUNDLE, SECOND, copy_of, wait_until
-from open_bugs import final_check, open_bug
+from fleets import DEMO_BUNDLE, SECOND, TAILCUT, copy_of, wait_until
 from test_commands import models
 from test_ledger_homes import NEW_TOKEN, ledger_of, spare_from_the_backup, stored, versions
 from test_lost_fences import fence_a_machine_and_stop
-from test_lost_orders import on_empty_etcd
+from test_lost_orders import keep_disk, on_empty_etcd, put_disk_back
+from test_upgrade import RELEASE_0_6, built
 from wrong_servers import fences
 
 
@@ -101,6 +102,22 @@ def test_no_rollback_goes_by_a_record_that_the_ledger_overrules(nodes):
     assert models(nodes)[0]["current"] == "3" and versions(nodes) == "23"
 
 
+def test_no_rollback_goes_by_a_disk_from_before_a_restore(nodes):
+    stored(nodes, DEMO_BUNDLE, SECOND)
+    nodes.server().ready()
+    nodes.run("rollout", "start", "2", "--hold-s=0")
+    nodes.etcd.back_up()
+    keep_disk(nodes)
+    nodes.etcd.lose_data(NEW_TOKEN)
+    nodes.run("sync", "--restored")
+    nodes.run("undeploy", "fashion/1")
+    put_disk_back(nodes)
+    refused = nodes.run("rollout", "rollback", check=False)
+    assert refused.returncode and "no order was given" in refused.stderr
+    sync(nodes, "--from", re.search(r"--from (\w+)", sync(nodes, check=False).stderr)[1])
+    assert models(nodes)[0]["current"] == "2" and versions(nodes) == "2"
+
+
 def test_plain_sync_begins_no_ledger_for_a_restored_backup(nodes):
     stored(nodes, DEMO_BUNDLE)
     nodes.etcd.back_up()
@@ -111,14 +128,40 @@ def test_plain_sync_begins_no_ledger_for_a_restored_backup(nodes):
     nodes.run("sync", "--restored")
 
 
-@open_bug("a bundle store that lacks the ledger says nothing of where that is")
-def test_a_deploy_to_a_second_bundle_store_finds_the_orders_after_a_wipe(nodes):
+@pytest.mark.parametrize("deployer", [TAILCUT, RELEASE_0_6], ids=["this", "0.6"])
+def test_a_deploy_to_a_second_bundle_store_begins_no_new_fleet_after_a_wipe(nodes, deployer):
     stored(nodes, DEMO_BUNDLE)
-    deploy = ["deploy", SECOND, "--if-new", f"--bundle-store={nodes.folder}/second"]
+    deploy = ["deploy", SECOND, f"--bundle-store={nodes.folder}/second"]
+    nodes.run(*deploy, program=built(deployer))
+    if deployer != TAILCUT:
+        nodes.run("sync")
+    wipe(nodes)
+    refused = nodes.run(*deploy, "--if-new", check=False)
+    assert refused.returncode and not models(nodes)
+    nodes.run(*re.search(r"`tailcut (sync.*?)`", refused.stderr)[1].split())
+    assert versions(nodes) == "12" and models(nodes)[0]["current"] == "1"
+
+
+def test_a_new_fleet_can_begin_in_a_second_bundle_store_if_it_is_meant_to(nodes):
+    stored(nodes, DEMO_BUNDLE)
+    deploy = ["deploy", SECOND, f"--bundle-store={nodes.folder}/second"]
     nodes.run(*deploy)
     wipe(nodes)
-    done = nodes.run(*deploy, check=False)
-    final_check(done.returncode or versions(nodes) == "12", versions(nodes))
+    Path(re.search(r"delete `(.*?)`", nodes.run(*deploy, check=False).stderr)[1]).unlink()
+    nodes.run(*deploy)
+    assert versions(nodes) == "2"
+
+
+def test_a_bundle_store_that_was_left_brings_back_no_orders_from_before_a_restore(nodes):
+    stored(nodes, DEMO_BUNDLE)
+    moved = f"--bundle-store={nodes.folder}/moved"
+    nodes.run("deploy", DEMO_BUNDLE, moved)
+    nodes.etcd.back_up()
+    nodes.run("deploy", SECOND)
+    nodes.run("sync", "--restored", spare_from_the_backup(nodes))
+    wipe(nodes)
+    refused = sync(nodes, check=False)
+    assert refused.returncode and moved.replace("=", " ") in refused.stderr and not models(nodes)
 
 
 def test_fences_move_with_the_orders(nodes):

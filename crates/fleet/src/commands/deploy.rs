@@ -339,7 +339,7 @@ async fn place_ledger(store: &dyn Store, location: &str, refill: bool) -> Result
         }
         Err(error) => return Err(refusal(error)),
     };
-    if must_move { reconciler.move_to(location).await } else { Ok(()) }
+    if must_move { reconciler.move_to(location).await } else { reconciler.leave_signpost(location).await }
 }
 
 /// A place that lacks bundles which the store says are there may only have the name of the one that

@@ -69,6 +69,12 @@ pub fn run(args: Args) -> Result<()> {
             "only the admin may record orders\nhint: set TAILCUT_ADMIN_TOKEN"
         );
         FenceList::reconcile(&*store, Ledger::PATIENCE).await?;
+        if let Err(error) = reconciler.leave_signposts().await {
+            eprintln!(
+                "warning: after a wipe of etcd, a deploy to another bundle store could begin a new \
+                 fleet: {error:#}"
+            );
+        }
         if let Some(why) = now.damage.values().next() {
             eprintln!("warning: the bundle store has no copy to mend this with: {why}");
         }

@@ -9,6 +9,7 @@ use std::collections::BTreeSet;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
+use futures::future::join_all;
 
 use super::contents::{Claim, Contents, LedgerKey};
 use super::copies::Copy;
@@ -145,6 +146,8 @@ impl Reconciler<'_> {
             let moved = LedgerKey { location: location.into(), left, ..old };
             if self.write_keys(&now, &key, Some(&moved)).await? {
                 self.run().await?;
+                // Those that are out of reach name the place that was left, which sends its readers on.
+                let _ = self.leave_signposts().await;
                 return FenceList::reconcile(self.store, self.patience).await;
             }
         }
@@ -159,6 +162,29 @@ impl Reconciler<'_> {
             Some(location) => self.move_to(location).await,
             None => Ok(()),
         }
+    }
+
+    /// Notes in this bundle store where the ledger is, so that an empty etcd begins no new one there.
+    pub async fn leave_signpost(&self, location: &str) -> Result<()> {
+        let now = self.read().await?.contents;
+        let Some(home) = now.ledger_location() else { return Ok(()) };
+        self.ledger_in(location, &now).point_to(home).await
+    }
+
+    /// Does that in each bundle store that has a version.
+    pub async fn leave_signposts(&self) -> Result<()> {
+        let now = self.read().await?.contents;
+        let Some(home) = now.ledger_location() else { return Ok(()) };
+        let versions = now.models.values().flat_map(|it| it.versions.values());
+        let places = versions.filter_map(|it| it.stored_in.as_deref()).chain([home]);
+        let leave = async |location| {
+            let mut ledger = self.ledger_in(location, &now);
+            ledger.patience = TIME_TO_FORWARD;
+            ledger.check_place(&now).await?;
+            ledger.point_to(home).await
+        };
+        let left = join_all(Vec::from_iter(BTreeSet::from_iter(places).into_iter().map(leave)));
+        left.await.into_iter().collect()
     }
 
     /// Has the ledger that was [left](LedgerKey::left) send its readers on, and says whether it does.
@@ -182,9 +208,15 @@ impl Reconciler<'_> {
             return Ok(false);
         };
         let key = self.next_key(Some(StoreKey::of_store(id, contents.key.as_ref())))?;
+        let named = ledger.location.clone();
         let recorded = ledger.read(&key, contents).await?;
         if recorded.is_empty() && self.remembered.is_empty() {
             return Ok(false);
+        }
+        // A place that the ledger has left knows of no restore since.
+        if self.store_id.is_none() && ledger.location != named {
+            let is_latest = self.store_before_wipe(&ledger, contents).await? == Some(id);
+            ensure!(is_latest, orders_are_elsewhere(&named, &ledger.location, ""));
         }
         ensure!(
             recorded.is_empty() || recorded.has_any_by(&key),
@@ -252,7 +284,7 @@ impl Reconciler<'_> {
         Ok(found)
     }
 
-    /// The models on which nodes follow the ledger, since our cluster began as a copy and lacks orders.
+    /// The models on which another cluster has given orders that ours lacks.
     pub async fn overruled_models(&self) -> Result<BTreeSet<String>> {
         let now = self.read().await?.contents;
         let Some((key, location)) = now.key.clone().zip(now.ledger_location()) else {
@@ -260,10 +292,17 @@ impl Reconciler<'_> {
         };
         let mut ledger = self.ledger_in(location, &now);
         let recorded = ledger.read(&key, &now).await?;
-        let is_copy =
-            !ledger.has_owned(&recorded) && ledger.check_owner(&recorded, key.id()).is_err();
+        let is_anothers = ledger.check_owner(&recorded, key.id()).is_err();
         let [lacking, _] = recorded.beyond(&now, &[key]);
-        Ok(lacking.into_iter().filter(|_| is_copy).map(|it| it.name).collect())
+        Ok(lacking.into_iter().filter(|_| is_anothers).map(|it| it.name).collect())
+    }
+
+    /// Before an empty etcd begins a ledger.
+    pub(super) async fn check_for_signpost(&self, ledger: &Ledger) -> Result<()> {
+        let Some(home) = ledger.signpost().await? else { return Ok(()) };
+        let (place, name) = (&ledger.location, ledger.signpost_name());
+        let or = format!("; if they are another fleet's or are not wanted, delete `{place}/{name}`");
+        bail!(orders_are_elsewhere(place, &home, &or))
     }
 
     /// Before a store begins its ledger. It may have taken the place of one whose orders are there.
@@ -315,4 +354,11 @@ impl Reconciler<'_> {
             ledger.alias_name(alias)
         )))
     }
+}
+
+fn orders_are_elsewhere(place: &str, home: &str, or: &str) -> LedgerError {
+    LedgerError::Untrusted(format!(
+        "etcd is empty, and the fleet that used `{place}` keeps its orders in `{home}`\n\
+         hint: to get them back, run `tailcut sync --bundle-store {home}`{or}"
+    ))
 }

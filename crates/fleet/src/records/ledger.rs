@@ -79,6 +79,14 @@ pub struct Sighting {
     pub addresses: BTreeSet<String>,
 }
 
+/// Lies in a bundle store that has some of a fleet's bundles and not its ledger. It only ever makes a
+/// command stop, so it is not signed.
+#[derive(Default, Serialize, Deserialize)]
+struct Signpost {
+    /// The bundle store that has the ledger. `None` once this one has.
+    orders_in: Option<String>,
+}
+
 /// The ledger, as one reading of etcd may use it.
 #[derive(Clone)]
 pub struct Ledger {
@@ -403,6 +411,29 @@ impl Ledger {
         copies.add(copy);
         let json = Checksum::FIELD.write(&copies)?;
         self.call("write", async |files| files.put(&self.copies_name(), json.into()).await).await
+    }
+
+    pub fn signpost_name(&self) -> String {
+        format!("orders.{}.elsewhere", self.fleet)
+    }
+
+    /// The bundle store that a [`Signpost`] here names.
+    pub async fn signpost(&self) -> Result<Option<String>> {
+        let found =
+            self.get(&self.signpost_name(), |it| Checksum::FIELD.read::<Signpost>(it)).await?;
+        Ok(found.unwrap_or_default().orders_in)
+    }
+
+    /// Notes here that the ledger is in the bundle store `home`, which may be this one.
+    pub async fn point_to(&self, home: &str) -> Result<()> {
+        let orders_in = Some(home.to_owned()).filter(|it| *it != self.location);
+        match self.signpost().await {
+            Ok(old) if old == orders_in => return Ok(()),
+            Err(error) if LedgerError::is_outage(&error) => return Err(error),
+            _ => {}
+        }
+        let json = Checksum::FIELD.write(&Signpost { orders_in })?;
+        self.call("write", async |files| files.put(&self.signpost_name(), json.into()).await).await
     }
 
     /// Lets the store be [found](Self::find) after a wipe. That also shows that we may write here.

@@ -125,6 +125,7 @@ impl<'a> Reconciler<'a> {
                 self.check_for_another_store(&ledger, &now.contents).await?;
             }
             if now.contents.is_blank() {
+                self.check_for_signpost(&ledger).await?;
                 if now.contents.settings.is_empty() || !self.is_command || !self.records {
                     return Ok(None);
                 }
