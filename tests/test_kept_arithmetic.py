@@ -152,19 +152,23 @@ def test_all_servers_of_a_version_use_the_same_number_of_threads(nodes):
     assert "as with `--inference-threads 2`" in third.log.read_text()
 
 
-@open_bug("a server that cannot read the store does not hear of new known answers")
+@pytest.mark.parametrize("cut_off", ["the server", "both"])
 def test_a_server_that_is_cut_off_gives_no_scores_that_record_answers_replaced(
-    nodes, images, model
+    nodes, images, model, cut_off
 ):
     on(nodes, processors.SSE)
     nodes.run("deploy", model)
     (link := nodes.folder / "link").symlink_to(nodes.folder / "store")
-    server, frontend = start(nodes, "m", TAILCUT_STORE=str(link)), nodes.frontend()
+    server = start(nodes, "m", TAILCUT_STORE=str(link))
+    frontend = nodes.frontend(*[f"--store={link}"] * (cut_off == "both"))
     before = one_answer(frontend, [server], images // 32)
     link.unlink()
     link.touch()
     nodes.run("record-answers", "fashion", "--compute-as=sse")
-    final_check(scores(frontend, images[:100] // 32) != before, "the old scores")
+    assert scores(frontend, images[:100] // 32) is None
+    link.unlink()
+    link.symlink_to(nodes.folder / "store")
+    assert one_answer(frontend, [server], images // 32) != before
 
 
 @open_bug("a precedent that the store has lost is known only to the servers that follow it")

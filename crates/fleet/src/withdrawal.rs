@@ -110,7 +110,8 @@ pub struct Unconfirmed {
 }
 
 impl Unconfirmed {
-    fn names(&self) -> Option<String> {
+    /// Of those that may still be answering against it.
+    pub fn names(&self) -> Option<String> {
         let names = |kind| warnings::names_of(self.answering.iter().filter(|it| it.kind == kind));
         let both = [Kind::Frontend, Kind::Server].into_iter().filter_map(names);
         both.reduce(|frontends, servers| format!("{frontends}, with {servers},"))
@@ -141,6 +142,23 @@ impl Unconfirmed {
              hint: stop them, or let them reach the store; `tailcut status` lists them. If they are \
              down for good, the work is done: run this again with `--forget-absent`"
         )
+    }
+}
+
+/// For an order that is stored. Waits a while for each server that it concerns, even one that is absent.
+pub async fn is_heard_by_servers(store: &dyn Store, model: &str, ended: Ended<'_>) -> Result<bool> {
+    let (order, began) =
+        (OrderEffect { model, ended, contents: Contents::read(store).await? }, Instant::now());
+    loop {
+        let (asked_at, processes) = (Instant::now(), Processes::read(store).await?);
+        let is_heard = processes
+            .running()
+            .filter(|it| it.is_server() && order.concerns_process(it))
+            .all(|it| it.report.as_ref().is_some_and(|it| order.is_known_to(it)));
+        if is_heard || began.elapsed() >= PATIENCE {
+            return Ok(is_heard);
+        }
+        sleep(LOOK_EVERY.max(asked_at.elapsed())).await;
     }
 }
 

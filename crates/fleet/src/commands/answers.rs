@@ -12,6 +12,7 @@ use super::durable::{catch_up, refusal};
 use crate::bundles::{self, BundleStore};
 use crate::records::{Model, Reconciler, Report, Transaction, Version};
 use crate::store::{Address, Store, StoreArgs};
+use crate::withdrawal::{self, Ended};
 
 #[derive(Debug, clap::Args)]
 #[group(skip)]
@@ -49,7 +50,7 @@ pub fn run(args: Args, record: impl Fn(&Bundle, &[String]) -> Result<Bundle>) ->
     }
     let mut failed = Vec::new();
     for (model, version) in versions {
-        let renewed = renew(&address, model, version, |stored| {
+        let renewed = renew(&args.store, model, version, |stored| {
             let are_current = |it: &KnownAnswers| it.are_binding && !it.method().may_alter(stored);
             if target.is_none() && stored.answers().is_some_and(are_current) {
                 return Ok(None);
@@ -71,11 +72,12 @@ pub fn run(args: Args, record: impl Fn(&Bundle, &[String]) -> Result<Bundle>) ->
 /// Gives a version the known answers that `record` makes for its bundle, if any, and says what it did.
 /// It begins again if another command changes that version meanwhile.
 fn renew(
-    address: &Address,
+    args: &StoreArgs,
     model: &str,
     version: &str,
     record: impl Fn(&Bundle) -> Result<Option<Bundle>>,
 ) -> Result<&'static str> {
+    let address = &args.address();
     loop {
         let read = async { Transaction::of(&*address.open()?, model).await?.model() };
         let deployed = block_on(read)?.filter(|it| !it.closing);
@@ -92,10 +94,20 @@ fn renew(
             first.serial += 1;
             bundle = bundle.with_answers(first);
         }
+        let serial = bundle.answers().map_or(0, |it| it.serial);
         let store_answers = async {
             let answers = BundleStore::open(&place)?.put_answers(&bundle).await?;
-            let new = Version { answers, waives_answers: false, ..old.clone() };
-            replace_entry(&*address.open()?, model, version, &old, new).await
+            // Serials begin again if the last answers were lost.
+            let missed_serial = old.missed_serial.filter(|it| *it <= serial);
+            let new = Version { answers, waives_answers: false, missed_serial, ..old.clone() };
+            let store = &*address.open()?;
+            let Some(stored) = replace_entry(store, model, version, &old, new).await? else {
+                return Ok(false);
+            };
+            if let Err(error) = end_old_scores(store, args, stored, version, serial).await {
+                eprintln!("warning: a server that is cut off may keep the old scores: {error:#}");
+            }
+            anyhow::Ok(true)
         };
         if block_on(store_answers)? {
             return Ok("has new known answers");
@@ -103,21 +115,57 @@ fn renew(
     }
 }
 
-/// Says whether the version's entry was still the `old` one.
+/// A server that hears of new answers drops any copy with other scores. For one that does not, frontends
+/// are told to leave out every copy that may have them, which would pause sound servers too if it came first.
+async fn end_old_scores(
+    store: &dyn Store,
+    args: &StoreArgs,
+    model: Model,
+    version: &str,
+    serial: u32,
+) -> Result<()> {
+    let (name, ended) = (&model.name, Ended::Share(version));
+    if !model.is_live(version) || withdrawal::is_heard_by_servers(store, name, ended).await? {
+        return Ok(());
+    }
+    let recorded = &model.versions[version].answers;
+    loop {
+        let transaction = Transaction::of(store, name).await?;
+        let Some(mut now) = transaction.model()?.filter(|it| !it.closing) else { return Ok(()) };
+        let entry = now.versions.get_mut(version).filter(|it| it.answers == *recorded);
+        let Some(entry) = entry else { return Ok(()) };
+        entry.missed_serial = Some(serial);
+        if transaction.write_model(now).await?.is_some() {
+            break;
+        }
+    }
+    if let Some(names) =
+        withdrawal::confirm(store, &args.dialer()?, name, ended, false).await?.names()
+    {
+        eprintln!(
+            "warning: {names} may go on answering with the old scores: they have not confirmed the \
+             new ones, and may be cut off, frozen or down\n\
+             hint: stop them, or let them reach the store; `tailcut status` lists them"
+        );
+    }
+    Ok(())
+}
+
+/// Returns the model as it was stored, if the version's entry was still the `old` one.
 async fn replace_entry(
     store: &dyn Store,
     model: &str,
     version: &str,
     old: &Version,
     new: Version,
-) -> Result<bool> {
+) -> Result<Option<Model>> {
     loop {
         let transaction = Transaction::of(store, model).await?;
         let is_as_read = |it: &Model| !it.closing && it.versions.get(version) == Some(old);
-        let Some(mut model) = transaction.model()?.filter(is_as_read) else { return Ok(false) };
+        let Some(mut model) = transaction.model()?.filter(is_as_read) else { return Ok(None) };
         model.versions.insert(version.into(), new.clone());
-        if transaction.write_model(model).await?.is_some() {
-            return Ok(true);
+        if let Some(stored) = transaction.write_model(model).await? {
+            return Ok(Some(stored));
         }
     }
 }

@@ -307,6 +307,7 @@ impl Deployment<'_> {
             offers: Some(interface::offers(manifest)),
             exact_only: bundle.why_exact_only(Config::DEFAULT_AGREEMENT_FLOOR),
             waives_answers: answers.is_none(),
+            missed_serial: old.filter(|it| it.answers == answers).and_then(|it| it.missed_serial),
             answers,
         })
     }
@@ -339,7 +340,11 @@ async fn place_ledger(store: &dyn Store, location: &str, refill: bool) -> Result
         }
         Err(error) => return Err(refusal(error)),
     };
-    if must_move { reconciler.move_to(location).await } else { reconciler.leave_signpost(location).await }
+    if must_move {
+        reconciler.move_to(location).await
+    } else {
+        reconciler.leave_signpost(location).await
+    }
 }
 
 /// A place that lacks bundles which the store says are there may only have the name of the one that

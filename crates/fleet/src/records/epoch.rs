@@ -67,6 +67,9 @@ pub(crate) struct Terms {
     /// By digest, the most of the model's traffic that each live bundle may have, in millionths.
     /// One that an order has withdrawn has 0, so only the frontends that know that can finish with it.
     pub shares: BTreeMap<String, u32>,
+    /// By digest, each live bundle's [`Version::missed_serial`](super::Version::missed_serial).
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub missed_serials: BTreeMap<String, u32>,
 }
 
 impl Terms {
@@ -84,8 +87,8 @@ impl Terms {
                 let has_ended = model.closing || model.withdrawn() == Some(name);
                 (model.versions[name].digest.clone(), if has_ended { 0 } else { share })
             });
-        let shares = shares.collect();
-        Self { number, defaults, shares }
+        let missed = model.live().filter_map(|it| Some((it.digest.clone(), it.missed_serial?)));
+        Self { number, defaults, shares: shares.collect(), missed_serials: missed.collect() }
     }
 
     pub fn are_like(&self, other: &Self) -> bool {
@@ -172,6 +175,12 @@ impl Announcement {
 
     pub fn serials_of(&self, bundle: Digest) -> Option<RangeInclusive<u32>> {
         Some(self.serials.as_ref()?.get(&bundle.to_string()).cloned().unwrap_or(0..=0))
+    }
+
+    /// As in [`Version::missed_serial`](super::Version::missed_serial), or 0.
+    pub fn missed_serial(&self, bundle: Digest) -> u32 {
+        let missed = self.epoch.models.values().flat_map(|it| &it.missed_serials);
+        missed.filter(|it| *it.0 == bundle.to_string()).map(|it| *it.1).max().unwrap_or(0)
     }
 
     pub fn needs_store(&self) -> bool {
@@ -289,8 +298,8 @@ mod tests {
     fn at(order: u64, share: Option<u32>, min_confidence: f32) -> Announcement {
         let shares = share.map(|share| (BUNDLE.to_string(), share)).into_iter().collect();
         let number = Number { order, steps: 0 };
-        let terms =
-            Terms { number, defaults: Defaults { min_confidence, ..Defaults::default() }, shares };
+        let defaults = Defaults { min_confidence, ..Defaults::default() };
+        let terms = Terms { number, defaults, shares, ..Terms::default() };
         let epoch = Epoch { number, models: [("m".into(), terms)].into() };
         Announcement { epoch, has_lease: true, ..Announcement::default() }
     }

@@ -301,7 +301,8 @@ impl Reconciler<'_> {
     pub(super) async fn check_for_signpost(&self, ledger: &Ledger) -> Result<()> {
         let Some(home) = ledger.signpost().await? else { return Ok(()) };
         let (place, name) = (&ledger.location, ledger.signpost_name());
-        let or = format!("; if they are another fleet's or are not wanted, delete `{place}/{name}`");
+        let or =
+            format!("; if they are another fleet's or are not wanted, delete `{place}/{name}`");
         bail!(orders_are_elsewhere(place, &home, &or))
     }
 

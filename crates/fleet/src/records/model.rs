@@ -62,6 +62,10 @@ pub struct Version {
     /// It has no known answers because its `deploy` was told to record none.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub waives_answers: bool,
+    /// The [serial](tailcut_bundle::answers::KnownAnswers::serial) of the last known answers that a server
+    /// has missed. A copy that was loaded for earlier ones may have other scores.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub missed_serial: Option<u32>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -1,6 +1,7 @@
 //! Keeps from the core what a server offers and this frontend [may not use](Announcement::may_use).
 //!
 //! It also keeps out a copy whose scores new known answers have replaced, once any server offers the new ones.
+//! If none does and a server has missed them, nothing shows that the scores are the same, so it is kept out too.
 
 use std::collections::{HashMap, HashSet};
 use std::ops::RangeInclusive;
@@ -23,7 +24,7 @@ pub struct Offers {
     /// Any link's offer may have changed.
     needs_review: bool,
     links: HashMap<LinkId, Offer>,
-    /// By bundle, the serial since which the newest of the permitted copies has had its scores, unless it is 0.
+    /// By bundle, the serial that a copy must have reached, unless it is 0.
     newest: HashMap<Digest, u32>,
     pub partners: Partners,
     /// The bundles whose servers all decode files.
@@ -38,10 +39,19 @@ struct Offer {
     lanes: u16,
     takes_files: bool,
     bundles: Vec<Digest>,
-    /// Those that the epochs allow, with their [serials](Announcement::serials_of).
-    permitted: Vec<(Digest, Option<RangeInclusive<u32>>)>,
+    /// Those that the epochs allow.
+    permitted: Vec<Permitted>,
     /// Those that the core knows of.
     usable: Vec<Digest>,
+}
+
+#[derive(PartialEq)]
+struct Permitted {
+    bundle: Digest,
+    /// As in [`Announcement::serials_of`].
+    serials: Option<RangeInclusive<u32>>,
+    /// The later [`Announcement::missed_serial`] of the link's two ends.
+    missed: u32,
 }
 
 impl Offers {
@@ -84,12 +94,16 @@ impl Offers {
 
     /// Says whether that has changed.
     fn find_newest(&mut self) -> bool {
-        let mut newest = HashMap::new();
-        for (bundle, serials) in self.links.values().flat_map(|it| &it.permitted) {
-            if let Some(&since @ 1..) = serials.as_ref().map(RangeInclusive::start) {
-                newest.entry(*bundle).and_modify(|it| *it = since.max(*it)).or_insert(since);
-            }
+        let mut highest = HashMap::<_, (u32, u32, u32)>::new();
+        for copy in self.links.values().flat_map(|it| &it.permitted) {
+            let (start, end) = copy.serials.clone().map_or((0, 0), RangeInclusive::into_inner);
+            let it = highest.entry(copy.bundle).or_default();
+            *it = (it.0.max(start), it.1.max(end), it.2.max(copy.missed));
         }
+        let needed = |(bundle, (since, reached, missed))| {
+            Some((bundle, if reached < missed { missed } else { since })).filter(|it| it.1 > 0)
+        };
+        let newest = highest.into_iter().filter_map(needed).collect();
         std::mem::replace(&mut self.newest, newest) != self.newest
     }
 
@@ -142,7 +156,7 @@ impl Offers {
 
     pub fn forget(&mut self, link: LinkId) {
         self.links.remove(&link);
-        self.needs_review |= !self.newest.is_empty() && self.find_newest();
+        self.needs_review |= self.find_newest();
         self.review_files();
     }
 
@@ -170,17 +184,22 @@ impl Offer {
             }
             usable.retain(|&bundle| ours.may_use(theirs, *since, bundle));
         }
-        let serials = |bundle| self.announcement.as_ref()?.0.serials_of(bundle);
-        let permitted = usable.into_iter().map(|it| (it, serials(it))).collect();
+        let theirs = self.announcement.as_ref().map(|it| &it.0);
+        let permit = |bundle| Permitted {
+            bundle,
+            serials: theirs.and_then(|it| it.serials_of(bundle)),
+            missed: ours.missed_serial(bundle).max(theirs.map_or(0, |it| it.missed_serial(bundle))),
+        };
+        let permitted = usable.into_iter().map(permit).collect();
         std::mem::replace(&mut self.permitted, permitted) != self.permitted
     }
 
     /// Says whether the usable bundles have changed.
     fn choose(&mut self, newest: &HashMap<Digest, u32>) -> bool {
-        let current = self.permitted.iter().filter(|(bundle, serials)| {
+        let current = self.permitted.iter().filter(|Permitted { bundle, serials, .. }| {
             serials.as_ref().is_none_or(|it| Some(it.end()) >= newest.get(bundle))
         });
-        let usable = current.map(|it| it.0).collect();
+        let usable = current.map(|it| it.bundle).collect();
         std::mem::replace(&mut self.usable, usable) != self.usable
     }
 
