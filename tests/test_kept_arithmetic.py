@@ -12,6 +12,7 @@ from nodes import ANY_PORT
 from open_bugs import final_check, open_bug
 from test_kernels import Network
 from test_known_answers import on, scores
+from test_lost_orders import on_empty_etcd
 from test_mixed_processors import another_release, one_answer, steep_in_the_dark
 from test_optimised_once import FLAGS, only_answer
 from test_upgrade import RELEASE_0_6
@@ -66,8 +67,14 @@ def precedent(nodes):
     return stored
 
 
+def second_copies(nodes):
+    return list(nodes.folder.glob("store/bundles/*/precedent-*"))
+
+
 def write_draft(nodes, **draft):
-    """A value's first line names its lease, and this has none."""
+    """As before any precedent was set. A value's first line names its lease, and this has none."""
+    for copy in second_copies(nodes):
+        copy.unlink()
     precedent(nodes).write_text("\n" + json.dumps(draft))
 
 
@@ -171,15 +178,28 @@ def test_a_server_that_is_cut_off_gives_no_scores_that_record_answers_replaced(
     assert one_answer(frontend, [server], images // 32) != before
 
 
-@open_bug("a precedent that the store has lost is known only to the servers that follow it")
 def test_a_lost_precedent_changes_no_score(nodes, images, model):
     older = on(nodes, processors.SSE)
     nodes.run("deploy", model)
     first, frontend = start(nodes, "older", **older), nodes.frontend()
     before = one_answer(frontend, [first], images // 32)
+    wait_until(lambda: second_copies(nodes), "its second copy")
     stop(first)
     precedent(nodes).unlink()
-    final_check(one_answer(frontend, [start(nodes, "newer")], images // 32) == before, "new scores")
+    assert one_answer(frontend, [start(nodes, "newer")], images // 32) == before
+
+
+def test_sync_keeps_a_precedent_for_servers_that_do_not_copy_it(nodes, images, model):
+    on_empty_etcd(nodes)
+    older, bundles = on(nodes, processors.SSE), f"--bundle-store={nodes.folder}/bundles"
+    nodes.run("deploy", model, bundles)
+    first, frontend = start(nodes, "older", program=RELEASE_0_6, **older), nodes.frontend()
+    before = one_answer(frontend, [first], images // 32)
+    nodes.run("sync")
+    stop(first)
+    nodes.etcd.lose_data()
+    nodes.run("sync", bundles)
+    assert one_answer(frontend, [start(nodes, "newer")], images // 32) == before
 
 
 @open_bug("a version is tied to its libraries even if no server has them any more")

@@ -52,7 +52,8 @@ def test_any_of_several_models_rolls_back_without_the_bundle_store(nodes, images
     nodes.run("undeploy", "bags", "--force")
     wait_until(lambda: not files("bags-2"), "a sweep")
     [whole] = stored.glob(digest_of(nodes.folder / "fashion-1"))
-    wait_until(lambda: files("fashion-1") >= {it.name for it in whole.iterdir()}, "the old files")
+    needed = {it.name for it in whole.iterdir() if not it.name.startswith("precedent-")}
+    wait_until(lambda: files("fashion-1") >= needed, "the old files")
 
     stored.rename(nodes.folder / "away")
     nodes.run("rollout", "rollback", "--model=fashion", check=False)

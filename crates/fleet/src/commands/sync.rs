@@ -5,7 +5,9 @@ use hex::FromHex;
 
 use super::common::block_on;
 use super::durable::{catch_up, follow_bundles};
-use crate::records::{Contents, FenceList, Ledger, LedgerError, Reconciled, Reconciler, StoreId};
+use crate::records::{
+    Contents, FenceList, Ledger, LedgerError, Reconciled, Reconciler, StoreId, precedents,
+};
 use crate::store::StoreArgs;
 use crate::withdrawal::LOST_NODES;
 
@@ -74,6 +76,9 @@ pub fn run(args: Args) -> Result<()> {
                 "warning: after a wipe of etcd, a deploy to another bundle store could begin a new \
                  fleet: {error:#}"
             );
+        }
+        if let Err(error) = precedents::copy_all(&*store, &args.store.address()).await {
+            eprintln!("warning: a version's scores may change if etcd loses its data: {error:#}");
         }
         if let Some(why) = now.damage.values().next() {
             eprintln!("warning: the bundle store has no copy to mend this with: {why}");

@@ -84,7 +84,8 @@ impl Loader {
             }
             self.precedents.keep(store, &version, overruled).await;
         };
-        tokio::join!(loading, keeping);
+        let copying = self.precedents.keep_copy(&self.context, &self.address, &version);
+        tokio::join!(loading, keeping, copying);
     }
 
     /// Keeps the version's files in the cache until it is aborted, so that a rollback to it needs no
@@ -228,7 +229,8 @@ impl Loader {
                 let load = |it| {
                     self.hand_over(Bundle::clone(&bundle).with_precedent(it).into(), gives_way)
                 };
-                self.precedents.follow(&self.context, (version, &bundle), ours, load).await?;
+                let node = (&*self.context, &self.address);
+                self.precedents.follow(node, (version, &bundle), ours, load).await?;
             }
             None => self.hand_over(bundle.clone(), gives_way).await?,
         }

@@ -19,6 +19,7 @@ mod missing_checksums;
 mod model;
 mod order;
 mod pauses;
+pub(crate) mod precedents;
 mod reconcile;
 mod report;
 mod settings;

@@ -2,7 +2,8 @@
 //!
 //! The first server to load it writes that to the store before it offers the version, so servers that
 //! start together cannot differ. Nothing but new known answers ends it, since a server that is out of
-//! sight may still follow it. If a store that lost it is given another meanwhile, all change to that.
+//! sight may still follow it. A store that has lost it gets it back from those servers, or from its
+//! [second copy](SecondCopy). If it is given another meanwhile, all change to that.
 
 use std::collections::BTreeMap;
 use std::future::pending;
@@ -19,8 +20,9 @@ use tokio::time::{Instant, sleep};
 use crate::backoff::{Backoff, jittered};
 use crate::node::context::Context;
 use crate::records::checksum::Checksum;
-use crate::records::{Kind, Report, Version};
-use crate::store::{Section, Store};
+use crate::records::precedents::{SecondCopy, key, parse};
+use crate::records::{Report, Version};
+use crate::store::{Address, Section, Store};
 
 /// A server that has been reading the fleet for so long may have ended, and another takes its place.
 const LONGEST_TURN: Duration = Duration::from_secs(4);
@@ -43,7 +45,7 @@ impl Precedents {
     /// Has `load` load the bundle by its precedent, after setting one if there is none.
     pub async fn follow<Loaded: Future<Output = Result<()>>>(
         &self,
-        context: &Context,
+        (context, address): (&Context, &Address),
         (version, bundle): (&Version, &Bundle),
         platform: &str,
         load: impl Fn(Precedent) -> Loaded,
@@ -52,7 +54,10 @@ impl Precedents {
         let known = self.0.borrow().get(&key).cloned();
         let precedent = match known {
             Some(known) => known,
-            None => agree(context, (version, bundle), platform, &load).await?,
+            None => {
+                restore(context, address, version).await?;
+                agree(context, (version, bundle), platform, &load).await?
+            }
         };
         self.0.send_modify(|it| _ = it.insert(key, precedent.clone()));
         load(precedent).await
@@ -89,6 +94,37 @@ impl Precedents {
         }
         pending().await
     }
+
+    /// Writes the second copy of the version's whenever we learn another. Many fleets' servers may not.
+    pub async fn keep_copy(&self, context: &Context, address: &Address, version: &Version) {
+        let (key, mut known, mut copied) = (key(version), self.0.subscribe(), None);
+        loop {
+            _ = known.wait_for(|it| it.get(&key) != copied.as_ref()).await;
+            sleep(context.session.layout().spread().mul_f64(rand::random())).await;
+            let ours = copied.insert(known.borrow()[&key].clone());
+            let Some(copy) = second_copy(context, address, version) else { continue };
+            if let Err(error) = copy.write(ours).await {
+                tracing::info!("{error:#}; run `tailcut sync`, so that its scores outlast etcd");
+            }
+        }
+    }
+}
+
+fn second_copy(context: &Context, address: &Address, version: &Version) -> Option<SecondCopy> {
+    let store = context.view.borrow().key.as_ref()?.id();
+    SecondCopy::of(version, address, store).ok()
+}
+
+/// Puts the second copy in a store that has no precedent. A version that was never loaded has neither.
+async fn restore(context: &Context, address: &Address, version: &Version) -> Result<()> {
+    let (store, key) = (&*context.session.store, &key(version));
+    if parse(store.get(Section::Reports, key).await?.as_deref()).is_none()
+        && let Some(copy) = second_copy(context, address, version)
+        && let Some(lost) = copy.read().await?
+    {
+        propose(store, key, &lost).await?;
+    }
+    Ok(())
 }
 
 /// The store's precedent. If it has none, this server loads the bundle by the proposal, and sets one.
@@ -181,18 +217,4 @@ async fn propose(store: &dyn Store, key: &str, ours: &Precedent) -> Result<Prece
         }
         store.swap(Section::Reports, key, stored.as_deref(), &Checksum::FIELD.write(ours)?).await?;
     }
-}
-
-/// One that is damaged counts as lost.
-fn parse(stored: Option<&str>) -> Option<Precedent> {
-    Checksum::FIELD.read(stored?)
-}
-
-/// In a secured store, servers may write only keys that start as theirs do.
-fn key(Version { digest, answers, .. }: &Version) -> String {
-    format!(
-        "{}[precedent]{digest}-{:.16}",
-        Kind::Server.keys(),
-        answers.as_deref().unwrap_or("none")
-    )
 }
