@@ -1,5 +1,6 @@
 """What a fleet remembers of inputs that break the model, and how far they get."""
 
+import json
 import time
 
 from clients import json_request, request
@@ -7,6 +8,7 @@ from fleets import copy_of, wait_until
 from linear_bundle import random_pixels
 from odd_models import INFER, Failing, Hanging, odd_pixels
 from relays import Meddler
+from test_upgrade import RELEASE_0_6, built
 from wrong_servers import start, wait_for_links
 
 FAILURES = 61
@@ -37,6 +39,29 @@ def test_a_failure_reaches_later_frontends_through_servers_and_never_the_store(n
     nodes.frontend()
     wait_until(lambda: len(listener.told) == 2, "the second frontend to hear of it")
     assert len(set(listener.told)) == 1
+
+
+def listed_failures(nodes) -> list:
+    lists = (it.read_text() for it in nodes.folder.glob("store/suspects/frontend-*"))
+    return [it["failed"] for text in lists for it in json.loads(text.split("\n", 1)[1])]
+
+
+def test_frontends_of_two_releases_hear_of_each_others_failures(nodes):
+    nodes.run("deploy", Failing().write(nodes.folder / "bundle"))
+    start(nodes, "one", listener := Listener())
+    old, new = nodes.frontend(program=built(RELEASE_0_6)), nodes.frontend()
+    assert request(new, INFER, json_request(odd_pixels()))[1]["reason"] == "model_failed"
+    [ours] = wait_until(lambda: listed_failures(nodes), "a list that release 0.6 reads")
+    wait_until(lambda: listener.told, "word of it")
+
+    other = odd_pixels()
+    other.flat[-1] ^= 1
+    assert request(old, INFER, json_request(other))[1]["reason"] == "model_failed"
+    wait_until(lambda: len(set(listener.told)) == 2, "the new frontend to pass the other's on")
+
+    # Both name an input alike.
+    request(old, INFER, json_request(odd_pixels()))
+    wait_until(lambda: listed_failures(nodes).count(ours) == 2, "the old frontend's list")
 
 
 def test_a_mirror_takes_an_input_that_hangs_to_no_more_servers(nodes):

@@ -167,7 +167,7 @@ def test_a_server_that_is_cut_off_gives_no_scores_that_record_answers_replaced(
     nodes.run("deploy", model)
     (link := nodes.folder / "link").symlink_to(nodes.folder / "store")
     server = start(nodes, "m", TAILCUT_STORE=str(link))
-    frontend = nodes.frontend(*[f"--store={link}"] * (cut_off == "both"))
+    frontend = nodes.frontend(flags=[f"--store={link}"] * (cut_off == "both"))
     before = one_answer(frontend, [server], images // 32)
     link.unlink()
     link.touch()

@@ -29,7 +29,7 @@ pub mod commands;
 mod node;
 
 pub use commands::deploy::deploy;
-pub use node::{Host, Node, NodeArgs, Pushes, Served};
+pub use node::{FailedInputs, Host, Node, NodeArgs, Pushes, Served};
 pub use records::{
     Announcement, Defaults, Findings, GRACE, HeardTerms, Kind, LeaseState, Member, Model,
     ModelSummary, Outcome, Placement, Report, Serials, Settings, Version, Withdrawn,

@@ -10,7 +10,9 @@ use std::time::Duration;
 use anyhow::{Context, anyhow, ensure};
 use tailcut_core::frontend::{Config, FailedRecheck, Policy, Ring, Suspect};
 use tailcut_fleet::store::Address;
-use tailcut_fleet::{Announcement, Findings, Host, Member, Node, NodeArgs, Partners, Served};
+use tailcut_fleet::{
+    Announcement, FailedInputs, Findings, Host, Member, Node, NodeArgs, Partners, Served,
+};
 use tailcut_observe::metrics::{FrontendSnapshot, MetricsArgs, MetricsPort};
 use tailcut_observe::trace::{Exporter, TraceArgs};
 use tailcut_secure::{Dialer, EdgeTls, Exposure};
@@ -250,6 +252,10 @@ impl Host for View {
 
     fn suspects(&self) -> watch::Receiver<Vec<Suspect>> {
         self.dispatcher.suspects.clone()
+    }
+
+    fn failed_inputs(&self) -> watch::Receiver<FailedInputs> {
+        self.dispatcher.failed_inputs.clone()
     }
 
     fn failed_rechecks(&self) -> watch::Receiver<Vec<FailedRecheck>> {

@@ -10,7 +10,7 @@ use super::servers::{Culprit, Disconnect, FailedRecheck, Ring, ServerInfo};
 use super::status::VersionStatus;
 use crate::collector::Claim;
 use crate::protocol::{LinkId, Priority, ToFrontend, ToServer};
-use crate::{Code, SizeId, Time};
+use crate::{Code, Fingerprint, SizeId, Time};
 
 /// Clients that trust each other. Where nobody is told apart, all are the default one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -104,6 +104,15 @@ pub struct Suspect {
     pub(super) struck: Option<StruckInput>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(super) culprit: Option<Culprit>,
+    /// The model has failed on it. Release 0.6 tells that here, and hears no [rumours](crate::rumours).
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub failed: Option<Fingerprint>,
+}
+
+impl Suspect {
+    pub fn failed_on(input: Fingerprint) -> Self {
+        Self { failed: Some(input), ..Self::default() }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -89,6 +89,8 @@ pub struct Peers {
     /// All the servers, and the number of frontends, that have a lease.
     pub servers: Vec<Member>,
     pub frontends: usize,
+    /// Some node that it knows of does not [gossip](Member::gossips).
+    pub has_older: bool,
 }
 
 /// Wakes the receivers only if the value is another.

@@ -80,6 +80,7 @@ impl Node {
         check_name(&me.name)?;
         let process = format!("{:016x}", rand::random::<u64>());
         (me.zone, me.process) = (args.zone.clone().unwrap_or_default(), Some(process.clone()));
+        me.gossips = true;
         let (address, needs_store) =
             (args.store.address().confirming_nothing(), host.needs_store());
         let session = Session::new(address.open()?, me.clone());
@@ -121,7 +122,10 @@ impl Node {
             apart.spawn(vital(votes::collect(context.clone())));
             run_until_dropped(apart, &stop)?;
             runtime.spawn(vital(sync::follow_servers(context.clone(), partners)));
-            let (own, writers) = (context.host.suspects(), context.suspect_lists.subscribe());
+            let (host, (listed, own)) = (&context.host, watch::channel(Vec::new()));
+            let (peers, writers) = (context.peers.subscribe(), context.suspect_lists.subscribe());
+            let lists = (host.suspects(), host.failed_inputs());
+            runtime.spawn(vital(super::failed_inputs::add_to_list(lists, peers, listed)));
             runtime.spawn(vital(super::suspects::pace(own, writers, share)));
             runtime.spawn(vital(membership::follow(context.clone())));
             let split_above = args.split_above.get();

@@ -9,6 +9,7 @@ use tailcut_bundle::answers::Summary;
 use tailcut_core::frontend::{FailedRecheck, Ring, Suspect};
 use tokio::sync::watch;
 
+use super::FailedInputs;
 use super::in_flight::RequestGuard;
 use super::pushes::Pushes;
 use crate::records::{Announcement, Defaults, Findings, Outcome, Settings};
@@ -83,7 +84,12 @@ pub trait Host: Send + Sync + 'static {
         watch::Sender::default().subscribe()
     }
 
-    /// Those that they have named, whenever that changes.
+    /// Frontends of release 0.6 hear of these only through the store.
+    fn failed_inputs(&self) -> watch::Receiver<FailedInputs> {
+        watch::Sender::default().subscribe()
+    }
+
+    /// The inputs that the other frontends have named, whenever that changes.
     fn set_suspects(&self, _suspects: Vec<Suspect>) {}
 
     /// The servers that should be fenced.

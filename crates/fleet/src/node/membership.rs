@@ -82,6 +82,7 @@ pub async fn follow(context: Arc<Context>) {
             routed: servers.clone(),
             servers: roster.registered(Kind::Server).cloned().collect(),
             frontends: roster.registered(Kind::Frontend).count(),
+            has_older: servers.iter().chain(&frontends).any(|it| !it.gossips),
         });
         let quorum = context.quorum.borrow().next(&me.name, &tell_peers.borrow().servers);
         publish(&context.quorum, quorum);

@@ -7,6 +7,7 @@ mod cleanup;
 mod contact;
 mod context;
 mod coordinator;
+mod failed_inputs;
 mod follower;
 mod handle;
 mod host;
@@ -25,6 +26,7 @@ mod trials;
 mod view;
 mod votes;
 
+pub use failed_inputs::FailedInputs;
 pub use handle::{Node, NodeArgs};
 pub use host::{Host, Served};
 pub use pushes::Pushes;

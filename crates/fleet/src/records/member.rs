@@ -45,6 +45,9 @@ pub struct Member {
     /// A server's processor, libraries, threads and any tolerance, in words.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub class: Option<String>,
+    /// It passes [failed inputs](tailcut_core::rumours) on along its links, as release 0.6 does not.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub gossips: bool,
     /// Where its metrics are served.
     pub metrics: Option<String>,
     /// A node that leaves says so, because a key that merely vanishes proves little.

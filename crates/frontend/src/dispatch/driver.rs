@@ -15,7 +15,7 @@ use tailcut_core::frontend::{
 use tailcut_core::protocol::{Job, JobId, Rumour, ToFrontend, ToServer, Update, Version};
 use tailcut_core::rumours::Rumours;
 use tailcut_core::{Role, Time};
-use tailcut_fleet::{Announcement, Notice};
+use tailcut_fleet::{Announcement, FailedInputs, Notice};
 use tailcut_observe::metrics::FrontendSnapshot;
 use tailcut_secure::{Dialer, Stream};
 use tailcut_transport::runtime;
@@ -117,6 +117,7 @@ pub struct Driver {
     reporter: Reporter,
     pub tracer: Option<Tracer>,
     pub suspects: watch::Sender<Vec<Suspect>>,
+    pub failed_inputs: watch::Sender<FailedInputs>,
     pub failed_rechecks: watch::Sender<Vec<FailedRecheck>>,
     /// Told once, when the core next handles an event.
     pub on_event: Option<oneshot::Sender<()>>,
@@ -156,6 +157,7 @@ impl Driver {
             reporter: Reporter::new(),
             tracer: None,
             suspects: watch::Sender::default(),
+            failed_inputs: watch::Sender::default(),
             failed_rechecks: watch::Sender::default(),
             on_event: None,
             clients_have_gone: false,
@@ -227,6 +229,12 @@ impl Driver {
             bytes_received,
             ..self.reporter.snapshot(self.core.status())
         }
+    }
+
+    pub fn set_suspects(&mut self, suspects: Vec<Suspect>) {
+        let failed = suspects.iter().filter_map(|it| it.failed).map(Rumour::of);
+        self.core.hear_failures(self.rumours.hear(failed));
+        self.handle(Event::Suspects(suspects), now());
     }
 
     pub fn announce(&mut self, ours: Announcement) {
@@ -452,7 +460,10 @@ impl Driver {
             tracer.heard(*link, &message.update, now);
         }
         self.core.handle(event, now);
-        self.rumours.hear(self.core.take_failures().into_iter().map(Rumour::of));
+        let failed = self.rumours.hear(self.core.take_failures().into_iter().map(Rumour::of));
+        if !failed.is_empty() {
+            self.failed_inputs.send_modify(|it| it.add(&failed));
+        }
         self.on_event.take().map(|waiter| waiter.send(()));
         while let Some(action) = self.core.poll_action() {
             match action {

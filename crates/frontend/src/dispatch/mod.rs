@@ -27,12 +27,12 @@ use std::time::{Duration, Instant};
 
 use tailcut_bundle::{Bundle, Input};
 use tailcut_core::frontend::{
-    Cause, Claim, Config, Event, FailedRecheck, LeastTimes, Priority, Query, Ring, ServerId,
-    Shares, Suspect, Tenant,
+    Cause, Claim, Config, FailedRecheck, LeastTimes, Priority, Query, Ring, ServerId, Shares,
+    Suspect, Tenant,
 };
 pub use tailcut_core::frontend::{Miss, Refusal};
 use tailcut_core::{Digest, Point};
-use tailcut_fleet::{Announcement, Partners};
+use tailcut_fleet::{Announcement, FailedInputs, Partners};
 use tailcut_observe::metrics::FrontendSnapshot;
 use tailcut_observe::trace::{Exporter, Parent};
 use tailcut_secure::Dialer;
@@ -87,6 +87,7 @@ pub struct Dispatcher {
     pub meter: Arc<Meter>,
     /// The inputs that other frontends should beware of.
     pub suspects: watch::Receiver<Vec<Suspect>>,
+    pub failed_inputs: watch::Receiver<FailedInputs>,
     pub failed_rechecks: watch::Receiver<Vec<FailedRecheck>>,
     pub point: Point,
     /// The bundles whose servers all decode files. `None` if every query joins a group, since the
@@ -108,11 +109,20 @@ impl Dispatcher {
         let (commands, inbox) = mpsc::unbounded_channel();
         let driver = Driver::new(config, dialer, audit, inbox, commands.downgrade())?;
         let suspects = driver.suspects.subscribe();
+        let failed_inputs = driver.failed_inputs.subscribe();
         let failed_rechecks = driver.failed_rechecks.subscribe();
         let with_files = (!always_codes).then(|| driver.offers.with_files.subscribe());
         let task = tokio::spawn(placement::run(driver));
         Ok((
-            Self { commands, suspects, failed_rechecks, point, with_files, meter: Arc::default() },
+            Self {
+                commands,
+                suspects,
+                failed_inputs,
+                failed_rechecks,
+                point,
+                with_files,
+                meter: Arc::default(),
+            },
             task,
         ))
     }
@@ -267,7 +277,7 @@ impl Dispatcher {
 
     /// Replaces what the other frontends suspect.
     pub fn set_suspects(&self, suspects: Vec<Suspect>) {
-        self.tell(|it| it.handle(Event::Suspects(suspects), tailcut_wire::now()));
+        self.tell(|it| it.set_suspects(suspects));
     }
 
     /// Holds these tenants to their shares of the servers. Call it before the first query.
