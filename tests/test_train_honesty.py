@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 
 from tailcut.train.confidence import calibrate, confidence
+from tailcut.train.images import Images
 from tailcut.train.subject import LEARNED, Subject
 from test_recipes import deployed
 from test_train import COLOURS, Colours, export, photos  # noqa: F401
@@ -27,17 +28,27 @@ def held_out_of(model, data) -> Subject:
     return subject
 
 
-@pytest.mark.parametrize("is_sorted", [True, False])
-def test_a_data_sets_own_training_part_is_never_measured_on(photos, tmp_path, is_sorted):
-    shutil.copytree(photos, tmp_path / "set/train")
+@pytest.mark.parametrize(
+    ("is_sorted", "name"), [(True, "{}"), (False, "{}"), (False, "{}2017"), (True, "Seg_{}")]
+)
+def test_a_data_sets_own_training_part_is_never_measured_on(photos, tmp_path, is_sorted, name):
+    shutil.copytree(photos, tmp_path / "set" / name.format("train"))
     for colour in COLOURS:
-        (folder := tmp_path / "set/val" / (colour * is_sorted)).mkdir(parents=True, exist_ok=True)
+        folder = tmp_path / "set" / name.format("val") / (colour * is_sorted)
+        folder.mkdir(parents=True, exist_ok=True)
         for number in range(20):
             shutil.copy(photos / colour / f"{number}.png", folder / f"{colour}{number}.png")
     subject = held_out_of(export(tmp_path, Colours()), tmp_path / "set")
     assert sorted(subject.held_out.indices) == list(range(301, 361))
     assert sorted(subject.training) == list(range(301))
     assert subject.labels == list(COLOURS) and LEARNED not in subject.doubts
+
+
+def test_classes_that_are_named_like_parts_stay_classes(photos, tmp_path):
+    names = ["bullet train", "test tube", "train"]
+    for colour, name in zip(COLOURS, names, strict=True):
+        shutil.copytree(photos / colour, tmp_path / name)
+    assert Images(tmp_path, (3, 8, 8)).class_names == names
 
 
 def test_a_model_that_is_never_wrong_may_have_learned_the_photos(photos, tmp_path):

@@ -5,6 +5,7 @@ import hashlib
 import math
 import mmap
 import os
+import re
 import tempfile
 from collections.abc import Sequence
 from pathlib import Path
@@ -19,6 +20,10 @@ from .executable import read_photos
 
 SUFFIXES = (".jpg", ".jpeg", ".png", ".webp", ".gif", ".heic", ".heif", ".avif")
 FEWEST_IMAGES = 50
+TO_LEARN_FROM = "train", "training"
+TO_MEASURE_ON = "validation", "valid", "val", "testing", "test"
+PART = re.compile(rf"(.*?)(?<![a-z])({'|'.join(TO_LEARN_FROM + TO_MEASURE_ON)})(?![a-z])(.*)")
+"""A data set's parts have names that differ only in that word, like `train2017` and `val2017`."""
 UNLABELLED = -1
 FILES_AT_ONCE = 64
 CACHE_BYTES = 1 << 30
@@ -155,13 +160,18 @@ def _photos_in(root: Path) -> list[Path]:
 
 def _parts(folder: Path) -> tuple[Path, Path | None]:
     """The part to learn from, and one to measure on if the model may have learned the first."""
-    parts = {path.name.lower(): path for path in sorted(folder.iterdir()) if path.is_dir()}
-    learned = [parts[name] for name in ("train", "training") if name in parts]
-    names = "validation", "valid", "val", "testing", "test"
-    others = [parts[name] for name in names if name in parts]
+    sets: dict[tuple[str, str], dict[str, Path]] = {}
+    for path in sorted(folder.iterdir()):
+        if path.is_dir() and (found := PART.fullmatch(path.name.lower())):
+            before, part, after = found.groups()
+            sets.setdefault((before, after), {})[part] = path
     # By itself, `train` is just a class, of the kind that runs on rails.
-    if len(learned + others) < 2:
+    divided = {name: parts for name, parts in sets.items() if len(parts) > 1}
+    if not divided:
         return folder, None
+    parts = divided.get(("", "")) or divided[max(divided)]
+    learned = [parts[name] for name in TO_LEARN_FROM if name in parts]
+    others = [parts[name] for name in TO_MEASURE_ON if name in parts]
     return (learned + others)[0], others[0] if learned and others else None
 
 

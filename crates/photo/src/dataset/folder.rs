@@ -1,5 +1,6 @@
 //! A folder of photos. Subfolders, if all photos are in them, name the classes.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
@@ -32,16 +33,36 @@ pub(super) fn open(dir: &Path, output: &OutputSpec) -> Result<Found> {
     Ok((photos, labels))
 }
 
+/// The best to measure on comes first.
+const PARTS: [&str; 7] = ["test", "testing", "val", "valid", "validation", "training", "train"];
+
 /// All of a folder, unless it is divided into parts. `python/tailcut/train/images.py` takes the other.
 fn test_part(dir: &Path) -> Result<PathBuf> {
     let mut inside = entries(dir)?;
     inside.retain(|path| path.is_dir());
-    let names = ["test", "testing", "val", "valid", "validation", "training", "train"];
-    let find = |wanted| inside.iter().find(|path| name(path).eq_ignore_ascii_case(wanted));
-    Ok(match Vec::from_iter(names.into_iter().filter_map(find))[..] {
-        [part, _, ..] => part.clone(),
-        [part] if inside.len() == 1 && !name(part).starts_with("train") => part.clone(),
-        _ => dir.into(),
+    let mut sets = BTreeMap::<_, BTreeMap<_, _>>::new();
+    for path in &inside {
+        if let Some((rank, set)) = as_part(&name(path).to_lowercase()) {
+            sets.entry(set).or_default().insert(rank, path);
+        }
+    }
+    let plain = Default::default();
+    let is_alone = |path| inside.len() == 1 && !name(path).starts_with("train");
+    sets.retain(|set, parts| parts.len() > 1 || *set == plain && is_alone(&inside[0]));
+    let parts = sets.get(&plain).or(sets.values().last());
+    Ok(parts.and_then(|it| it.values().next()).map_or(dir.into(), |it| it.to_path_buf()))
+}
+
+/// Where a folder's word comes among the [`PARTS`], and the text before and after it. One data set's
+/// parts have that in common, as `train2017` and `val2017` do.
+fn as_part(name: &str) -> Option<(usize, (String, String))> {
+    let mut at = 0;
+    name.split_inclusive(|it: char| !it.is_ascii_alphabetic()).find_map(|piece| {
+        let (before, rest) = name.split_at(at);
+        at += piece.len();
+        let word = piece.trim_end_matches(|it: char| !it.is_ascii_alphabetic());
+        let rank = PARTS.iter().position(|it| *it == word)?;
+        Some((rank, (before.into(), rest[word.len()..].into())))
     })
 }
 

@@ -44,6 +44,8 @@ fn subfolders_are_classes_by_label_by_number_or_by_order() {
     check(&["2/a.png", "2/deeper/b.png"], Value::Null, Some(&[2, 2]));
     check(&["c/a.png", "a/b.png", "b/c.png", ".cache/d.png"], Value::Null, Some(&[0, 1, 2]));
     check(&["train/0/a.png", "train/0/b.png", "val/1/c.png"], Value::Null, Some(&[1]));
+    check(&["train2017/0/a.png", "val2017/1/c.png"], Value::Null, Some(&[1]));
+    check(&["a train/a.png", "test tube/b.png", "train/c.png"], Value::Null, Some(&[0, 1, 2]));
     check(&["holiday/a.png", "wedding/b.png"], Value::Null, None);
     check(&["0/a.png", "loose.png"], Value::Null, None);
 }
