@@ -19,7 +19,7 @@ An independent review listed the bugs of `db498c4a` by cause, with a reproductio
 | L1 | A spare etcd takes the live fleet back; restores are undone | Fixed, with RL1. RL3 now fails and loses nothing. RL7: no fix | 5201, 5210, 5252, 5256 |
 | L2 | Commands undo each other, or drop a version's arithmetic | Fixed | 5104, 5200 |
 | L3 | The ledger's place is guessed | Fixed, with a removed ledger (RL6). An older ledger put back: no fix | 5202 |
-| L4 | One copy of fences, and of some orders | Fixed, with RL2 and RL8. RW11 is fixed for a wipe of etcd, and not reached for an old disk. RL4, RL5, RL9, RL10: no fix | 5205, 5210, 5250, 5254, 5330 |
+| L4 | One copy of fences, and of some orders | Fixed, with RL2 and RL8. RW11 is fixed for a wipe of etcd, and **open for an old disk,** where a fix was tried and left out. RL4, RL5, RL9, RL10: no fix | 5205, 5210, 5250, 5254, 5330, 6405 |
 | L5 | The audit log, `tag` and `train` | Fixed, but for a `copytruncate` that stalls for a minute, and lines that 0.6's `tag` wrote | 5340, 5418, 5419 |
 
 ## Wrong answers
@@ -28,17 +28,17 @@ An independent review listed the bugs of `db498c4a` by cause, with a reproductio
 |---|---|---|---|
 | W1 | The parity model's output leaves as exact | Fixed | 5000 |
 | W2 | A graph is optimised twice | Fixed. A stored version changes at `record-answers` | 5100, 5101 |
-| W3 | Arithmetic is shared on trust | Fixed, with RW3 to RW6 and RW31. RW16: no fix. **RW17: not reached** | 4150, 5102, 5107, 5108, 5109 |
+| W3 | Arithmetic is shared on trust | Fixed, with RW3 to RW6 and RW31. RW16: no fix. RW17 is fixed, after a `sync` if servers may not write the bundle store | 4150, 5102, 5107 to 5109, 6402 |
 | W4 | A rollback does not take effect | Fixed, with RC8 and RC19. RD35 stays, since stopping at once would lose queries. RW10 is unchanged | 5203, 5251, 5255, 5501 |
 | W5 | Wrong servers stay | Fixed, and RW12 for idle fleets. RW8, RW28 and RC25 to RC27: no fix | 5107, 5300 to 5304, 5320, 5507 |
 | W6 | An album drops a photo | Fixed | 5305 |
 | W7 | Classes get other names | Fixed, with RW21. RW20 and RW22: no fix, so one reproduction still shows | 5400, 5410, 5506 |
-| W8 | Reconstructions mislead | Fixed. RW26 stays between cells and between releases. RW24: no fix for the first ones, and a quicker test was not tried | 5001, 5310, 5311, 5414 |
+| W8 | Reconstructions mislead | Fixed. RW26 stays between cells. RW24: no fix for the first ones, and a quicker test was not tried | 5001, 5310, 5311, 5414, 6403, 6406 |
 | W9 | A command reports an old disk's outcome | Fixed, with RC44 | 5204 |
-| W10 | The model gets other pixels | Fixed, with RW2, RW14 and RW15. Versions of 0.5 keep libheif's colours (RW19), and premultiplied alpha was not reached | 5401, 5411 to 5413 |
-| W11 | Two exact answers in an upgrade | Fixed, with RW1. RW7: no fix. **RW18, and fleets of 0.5 on several kinds of processor: not reached** | 5100, 5103, 5107, 5150, 5151 |
+| W10 | The model gets other pixels | Fixed, with RW2, RW14 and RW15. Versions of 0.5 keep libheif's colours (RW19), and premultiplied alpha is as near the photo as Pillow's | 5401, 5411 to 5413, 6405 |
+| W11 | Two exact answers in an upgrade | Fixed, with RW1. RW7, RW18, and fleets of 0.5 on several kinds of processor: no fix | 5100, 5103, 5107, 5150, 5151, 6405 |
 | W12 | `train`, `survey`, `eval` and the mirror | Fixed | 4301, 5415 to 5417 |
-| Others | RW9 and RW30 are behind flags. RW23, RW25 and RW27 have no fix. RW13 is fixed for invalid files. RW29 is fixed on etcd | RW32 and RW33 were not reached | 5107, 5201, 5401 |
+| Others | RW9 and RW30 are behind flags. RW23, RW25 and RW27 have no fix. RW13 is fixed for invalid files. RW29 is fixed on etcd | RW32 and RW33: no fix | 5107, 5201, 5401, 6405 |
 
 ## Outages, and the rest
 
@@ -58,7 +58,7 @@ Most rows that were not reached have no expected failure yet.
 
 ## What independent tests found since
 
-Three tests at `bcf0bbb2` made 23 finds, nearly all in work that was never released. Three more then tried the fixes, and made 22. **The latest fixes, 5150 to 5153, 5250 to 5256, 5506 and 5507, have had no such test.**
+Three tests at `bcf0bbb2` made 23 finds, nearly all in work that was never released. Three more then tried the fixes, and made 22. **The latest fixes, 5150 to 5153, 5250 to 5256, 5506, 5507 and 6400 to 6406, have had no such test.**
 
 | Find | State | Entries |
 |---|---|---|
@@ -72,17 +72,18 @@ Three tests at `bcf0bbb2` made 23 finds, nearly all in work that was never relea
 | A rolling update emptied a model, in two ways | Fixed | 5505 |
 | One odd server took a version | Fixed | 5106 |
 | `tag` stopped, in two ways; the Python client guessed a deadline; `tune`'s commands; `--refill` | Fixed | 5200, 5421 to 5423 |
-| A server that was cut off kept its scores through `record-answers` | Fixed if the frontend has another server. **Open otherwise** | 5152 |
+| A server that was cut off kept its scores through `record-answers` | Fixed, but for nodes of 0.6 and pairs that the command cannot reach | 5152, 6401 |
 | After a change of ONNX Runtime, a rollback or a restore fails, and `up` waits | The rollback's hint is fixed. The rest: not reached | 5106, 5107 |
 | The fixes for labels, `survey` and forms broke six cases | Fixed | 5305, 5410, 5416, 5506 |
 | Servers of 0.5 and 0.6 gave a second answer, in two ways | Fixed | 5150, 5151 |
 | An empty etcd took the wrong orders, in four ways | Fixed | 5252 |
-| A rollback went by an overruled record; plain `sync` undid a restore | Fixed | 5253, 5256 |
+| A rollback went by an overruled record; plain `sync` undid a restore | Fixed, for a disk from before a restore too | 5253, 5256, 6404 |
 | Fences were lost by a move or a restore | Fixed | 5254 |
 | The cached way back lacked new answers | Fixed | 5255 |
 | A wrong machine cleared itself at a new frontend, or by leaving | Fixed | 5507 |
-| After a wipe, a deploy to a second bundle store begins a new fleet | **Not reached** | 5252 |
-| Frontends of two releases do not share failed inputs | Not reached. Our fix caused it | 5310 |
+| After a wipe, a deploy to a second bundle store begins a new fleet | Fixed | 5252, 6400 |
+| Frontends of two releases do not share failed inputs | Fixed. Our fix had caused it | 5310, 6403 |
+| A backup from before a move leaves two ledgers with one id | Only if the old place lost its orders too: no fix | 6405 |
 
 ## Leads
 
@@ -91,8 +92,7 @@ Three tests at `bcf0bbb2` made 23 finds, nearly all in work that was never relea
 - The copy of the fences drops acquittals, and its retry can wait 300 s.
 - The search for a model's servers opens 8 links a second, and each is told up to 16,384 failed inputs.
 - An idle check cannot be stopped inside one long operator, and may delay a query on a server of one lane.
-- A backup from before a move of the bundle store once left two ledgers with one id, and a wipe then lost an order.
-- `train` still calibrates on memorised photos for folders such as `train2017` beside `val2017`, and a tiny `val` makes a tiny sample.
+- A tiny `val` makes a tiny sample for `train`.
 - A raw tensor that begins as a JPEG or a GIF does was once refused as a damaged photo.
 
 ## Tests that failed once

@@ -4,11 +4,12 @@ import json
 import time
 
 from clients import json_request, request
-from fleets import copy_of, wait_until
+from fleets import Fleet, copy_of, wait_until
 from linear_bundle import random_pixels
+from nodes import ANY_PORT
 from odd_models import INFER, Failing, Hanging, odd_pixels
 from relays import Meddler
-from test_upgrade import RELEASE_0_6, built
+from test_upgrade import RELEASE_0_6
 from wrong_servers import start, wait_for_links
 
 FAILURES = 61
@@ -46,22 +47,28 @@ def listed_failures(nodes) -> list:
     return [it["failed"] for text in lists for it in json.loads(text.split("\n", 1)[1])]
 
 
-def test_frontends_of_two_releases_hear_of_each_others_failures(nodes):
+def frontend_of_0_6(nodes) -> Fleet:
+    flags = [f"--http={ANY_PORT}", f"--grpc={ANY_PORT}", "--deadline-ms=20000"]
+    node = nodes.start("frontend", "--policy=plain", *flags, program=RELEASE_0_6)
+    return Fleet(nodes.folder, {"frontends": [node.ready()]})
+
+
+def test_a_failure_is_listed_for_a_frontend_of_0_6_as_that_would_list_it(nodes):
+    nodes.run("deploy", Failing().write(nodes.folder / "bundle"))
+    start(nodes, "one")
+    old, new = frontend_of_0_6(nodes), nodes.frontend()
+    assert request(new, INFER, json_request(odd_pixels()))[1]["reason"] == "model_failed"
+    [ours] = wait_until(lambda: listed_failures(nodes), "the new frontend's list")
+    assert request(old, INFER, json_request(odd_pixels()))[1]["reason"] == "model_failed"
+    wait_until(lambda: listed_failures(nodes) == [ours, ours], "the old one's")
+
+
+def test_a_failure_at_a_frontend_of_0_6_is_heard_and_passed_on(nodes):
     nodes.run("deploy", Failing().write(nodes.folder / "bundle"))
     start(nodes, "one", listener := Listener())
-    old, new = nodes.frontend(program=built(RELEASE_0_6)), nodes.frontend()
-    assert request(new, INFER, json_request(odd_pixels()))[1]["reason"] == "model_failed"
-    [ours] = wait_until(lambda: listed_failures(nodes), "a list that release 0.6 reads")
+    old, _ = frontend_of_0_6(nodes), nodes.frontend()
+    assert request(old, INFER, json_request(odd_pixels()))[1]["reason"] == "model_failed"
     wait_until(lambda: listener.told, "word of it")
-
-    other = odd_pixels()
-    other.flat[-1] ^= 1
-    assert request(old, INFER, json_request(other))[1]["reason"] == "model_failed"
-    wait_until(lambda: len(set(listener.told)) == 2, "the new frontend to pass the other's on")
-
-    # Both name an input alike.
-    request(old, INFER, json_request(odd_pixels()))
-    wait_until(lambda: listed_failures(nodes).count(ours) == 2, "the old frontend's list")
 
 
 def test_a_mirror_takes_an_input_that_hangs_to_no_more_servers(nodes):

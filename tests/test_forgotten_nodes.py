@@ -2,10 +2,11 @@
 
 import pytest
 
-from fleets import DEMO_BUNDLE, frozen, wait_until
+from fleets import DEMO_BUNDLE, SECOND, frozen, wait_until
+from open_bugs import final_check, open_bug
 from test_commands import models
 from test_ledger_homes import NEW_TOKEN, stored
-from test_lost_orders import on_etcd
+from test_lost_orders import keep_disk, on_etcd, put_disk_back
 from test_withdrawals import answer
 
 UNDEPLOY = ["undeploy", "fashion", "--force"]
@@ -35,6 +36,22 @@ def test_a_withdrawal_takes_effect_but_is_not_confirmed(nodes, images, order, le
     wait_until(lambda: answer(distant, images[:1]) == left, "them to catch up")
     nodes.run(*order, "--forget-absent")
     nodes.run(*order)
+
+
+@open_bug("an old disk has no trace of the nodes that came later")
+@pytest.mark.parametrize("loses_an_order", [True, False])
+def test_nor_is_one_on_a_disk_from_before_its_nodes_came(nodes, images, loses_an_order):
+    stored(nodes, DEMO_BUNDLE)
+    keep_disk(nodes)
+    (server := nodes.server()).ready()
+    distant = nodes.frontend()
+    if loses_an_order:
+        nodes.run("deploy", SECOND)
+    wait_until(lambda: answer(distant, images[:1]) == "1", "an answer")
+    with frozen(server.process.pid, *distant.pids("frontends")):
+        put_disk_back(nodes)
+        done = nodes.run(*UNDEPLOY, check=False)
+    final_check(done.returncode, done.stdout)
 
 
 def test_other_orders_go_on_and_the_operators_word_holds_until_the_next_wipe(nodes):

@@ -7,11 +7,12 @@ import pytest
 
 from etcd import Etcd
 from fleets import DEMO_BUNDLE, SECOND, TAILCUT, copy_of, wait_until
+from open_bugs import final_check, open_bug
 from test_commands import models
 from test_ledger_homes import NEW_TOKEN, ledger_of, spare_from_the_backup, stored, versions
 from test_lost_fences import fence_a_machine_and_stop
 from test_lost_orders import keep_disk, on_empty_etcd, put_disk_back
-from test_upgrade import RELEASE_0_6, built
+from test_upgrade import RELEASE_0_6
 from wrong_servers import fences
 
 
@@ -132,7 +133,7 @@ def test_plain_sync_begins_no_ledger_for_a_restored_backup(nodes):
 def test_a_deploy_to_a_second_bundle_store_begins_no_new_fleet_after_a_wipe(nodes, deployer):
     stored(nodes, DEMO_BUNDLE)
     deploy = ["deploy", SECOND, f"--bundle-store={nodes.folder}/second"]
-    nodes.run(*deploy, program=built(deployer))
+    nodes.run(*deploy, program=deployer)
     if deployer != TAILCUT:
         nodes.run("sync")
     wipe(nodes)
@@ -162,6 +163,22 @@ def test_a_bundle_store_that_was_left_brings_back_no_orders_from_before_a_restor
     wipe(nodes)
     refused = sync(nodes, check=False)
     assert refused.returncode and moved.replace("=", " ") in refused.stderr and not models(nodes)
+
+
+@open_bug("all that knew of the move was lost, so nothing could tell the place that it went to")
+def test_nor_does_one_that_the_fleet_moved_to_after_its_backup(nodes):
+    stored(nodes, DEMO_BUNDLE)
+    nodes.etcd.back_up()
+    moved = f"--bundle-store={nodes.folder}/moved"
+    nodes.run("deploy", DEMO_BUNDLE, moved)
+    nodes.run("deploy", SECOND)
+    for file in nodes.folder.glob("bundles/orders.*"):
+        file.unlink()
+    nodes.etcd.lose_data(NEW_TOKEN)
+    nodes.run("sync", "--restored")
+    wipe(nodes)
+    done = nodes.run("sync", moved, check=False)
+    final_check(done.returncode or versions(nodes) == "1", versions(nodes))
 
 
 def test_fences_move_with_the_orders(nodes):
