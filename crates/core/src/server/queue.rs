@@ -50,10 +50,13 @@ impl<I, O: Clone> Server<I, O> {
     ) -> Option<usize> {
         let (claim, usual) =
             (self.claim_of(job.priority), self.lanes.usual((job.bundle, job.role)));
+        // Its frontend knows that a job in a query's place is smaller, though we have timed few or none.
+        let own = self.lanes.usual((job.bundle, Role::Model));
+        let usual = if job.extra { usual } else { usual.min(own / 2) };
         // A smaller job is for a query that is late already, and it holds the others up very little.
         // In a batch of its own it would cost them a whole turn.
         let is_larger = |it: &Queued<I>| {
-            it.kind() == (job.bundle, Role::Model)
+            (job.role.is_parity() && it.role == Role::Model)
                 && usual < self.lanes.usual(it.kind()).mul_f32(SMALLER)
                 && !self.lanes.batches
         };

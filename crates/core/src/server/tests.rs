@@ -252,6 +252,25 @@ fn a_smaller_job_goes_first_and_counts_as_the_query_that_it_stands_in_for() {
 }
 
 #[test]
+fn a_new_versions_first_smaller_job_goes_before_the_old_versions_queries() {
+    let mut server = server(1);
+    server.handle(run(1, 0, 500), at(0));
+    drain(&mut server, 0);
+    server.handle(finished(), at(30));
+    server.handle(run(2, 30, 500), at(30));
+    drain(&mut server, 30);
+
+    server.handle(run(3, 31, 500), at(31));
+    let mut smaller = run(4, 32, 500);
+    if let Event::Message { message: ToServer::Run(job), .. } = &mut smaller {
+        (job.bundle, job.role) = (OTHER, Role::Parity(crate::SizeId(0)));
+    }
+    server.handle(smaller, at(32));
+    server.handle(finished(), at(60));
+    assert_eq!(drain(&mut server, 60), ["start 4", "done 2"]);
+}
+
+#[test]
 fn a_batch_is_of_one_model_and_nothing_starts_until_it_has_ended() {
     let mut server = connected(Server::with_batches(2));
     server.handle(run(1, 0, 100), at(0));

@@ -23,7 +23,7 @@ impl<C: Code, T> Tasks<C, T> {
             return;
         }
         if task.priority == Priority::LIVE {
-            version.note_slack(slack, now);
+            version.haste.note(slack, now);
         }
         // One run is enough to show that a model is slow.
         let Some(takes) =

@@ -1,10 +1,12 @@
 //! What a frontend keeps for each bundle that it has had queries for.
 
+mod haste;
 mod tenants;
 
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use haste::Haste;
 use rustc_hash::FxHashMap;
 use tenants::Tenants;
 
@@ -27,8 +29,6 @@ const COPIES_PER_TRIAL: u32 = 64;
 /// This many overruns in a row are no chance.
 const ALWAYS: u32 = 4;
 
-/// For this long, a query shows that more as hasty may come.
-const HASTE_LASTS: Duration = Duration::from_secs(10);
 /// Queries that only other frontends see are taken to have the default deadline, and so about this.
 const UNSEEN_SLACK: Duration = Duration::from_millis(40);
 
@@ -39,6 +39,8 @@ pub struct Version<C> {
     pub latency: Latency,
     pub budget: Budget,
     pub tenants: Tenants,
+    /// Of its live queries.
+    pub haste: Haste,
     /// A deferred query has missed while none had a lane, so the next goes first.
     pub is_starved: bool,
     /// When a deferred query was last answered.
@@ -52,8 +54,6 @@ pub struct Version<C> {
     copies: u32,
     /// Queries that the model was too slow for, since it last gave an answer.
     overruns: u32,
-    /// The least slack that a live query has lately had, and when.
-    least_slack: Option<(Duration, Time)>,
 }
 
 /// What a query's plan depends on, besides its version.
@@ -113,12 +113,6 @@ impl<C: Code> Version<C> {
     /// Whether its servers' idle lanes are cores, whose use slows the others, and the policy heeds that.
     pub fn spares_cores(&self, rules: Rules) -> bool {
         rules.is_thrifty() && self.budget.is_on_cores()
-    }
-
-    pub fn note_slack(&mut self, slack: Duration, now: Time) {
-        if self.least_slack.is_none_or(|(least, at)| slack <= least || now > at + HASTE_LASTS / 2) {
-            self.least_slack = Some((slack, now));
-        }
     }
 
     /// See [`Rebuilt::used`](super::plan::Rebuilt::used).
@@ -311,9 +305,7 @@ impl<C: Code> Versions<C> {
         servers: &Servers,
         now: Time,
     ) -> bool {
-        let slack_of = |it: &Version<C>| {
-            it.least_slack.filter(|&(_, at)| now < at + HASTE_LASTS).map(|(slack, _)| slack)
-        };
+        let slack_of = |it: &Version<C>| it.haste.slack(now);
         let others = self.iter().filter(|it| it.code.digest() != bundle);
         others.filter_map(slack_of).any(|slack| slack < takes)
             || UNSEEN_SLACK < takes
@@ -338,7 +330,7 @@ impl<C: Code> Versions<C> {
             lanes: 1,
             copies: 0,
             overruns: 0,
-            least_slack: None,
+            haste: Haste::default(),
             tenants: Tenants::new(Agreement::new(&**code, self.chosen_floor)),
         });
         if !Arc::ptr_eq(&version.code, code) {
