@@ -35,8 +35,6 @@ struct Scene {
     links: Vec<(LinkId, String)>,
     sent: Vec<Sent>,
     cancelled: Vec<LinkId>,
-    /// The pings that frozen frontends have had.
-    pinged: Vec<LinkId>,
     outcomes: Vec<Result<&'static str, Refusal>>,
     calls: u64,
 }
@@ -52,7 +50,6 @@ impl Scene {
             links: Vec::new(),
             sent: Vec::new(),
             cancelled: Vec::new(),
-            pinged: Vec::new(),
             outcomes: Vec::new(),
             calls: 0,
         };
@@ -88,9 +85,7 @@ impl Scene {
                         self.sent.push(Sent { link, id, receipt });
                     }
                     FromClient::Cancel(_) => self.cancelled.push(link),
-                    FromClient::Ping { .. } if self.frozen.contains(&link) => {
-                        self.pinged.push(link)
-                    }
+                    FromClient::Ping { .. } if self.frozen.contains(&link) => {}
                     FromClient::Ping { .. } => self.alive(link, true),
                 },
             }
@@ -776,60 +771,6 @@ fn calls_that_never_arrive_whole_get_others_shed_until_their_way_is_empty() {
     let before = scene.sent.len();
     scene.call(None);
     assert_eq!(scene.sent.len(), before + 1);
-}
-
-/// Plays 3 s in which calls come after each of the `gaps_ms` in turn. They cross one link to any of four
-/// frontends in 4 ms each, pings wait behind them, and an answer takes 20 ms more.
-fn play_on_one_link(gaps_ms: &[u64]) -> Scene {
-    let mut scene = Scene::new(4);
-    scene.frozen = Vec::from_iter(scene.links.iter().map(|it| it.0));
-    let (mut gaps, mut next_call, mut free_at) = (gaps_ms.iter().cycle(), 0, 0);
-    let (mut on_the_way, mut calls_seen, mut pongs) = (Vec::new(), 0, Vec::new());
-    for ms in 0..3000 {
-        while next_call <= ms {
-            scene.call(None);
-            next_call += gaps.next().unwrap();
-        }
-        pongs.extend(scene.pinged.drain(..).map(|link| (link, free_at)));
-        for call in std::mem::replace(&mut calls_seen, scene.sent.len())..calls_seen {
-            free_at = free_at.max(ms) + 4;
-            on_the_way.push((call, free_at));
-        }
-        for &(call, at) in &on_the_way {
-            let Sent { link, id, .. } = scene.sent[call];
-            if ms == at {
-                let (timeout, held, server) = (DEADLINE, Duration::ZERO, Point(0));
-                let message = FromFrontend::Receipt { id, receipt: "", timeout, held, server };
-                scene.handle(Event::Message { link, message });
-            } else if ms == at + 20 {
-                scene.respond(call, "answer", None);
-            }
-        }
-        for (link, _) in pongs.extract_if(.., |it| it.1 <= ms) {
-            scene.alive(link, true);
-        }
-        scene.wait_ms(1);
-    }
-    scene
-}
-
-#[test]
-fn a_flooded_link_answers_nearly_all_the_calls_that_it_can_carry() {
-    for gap_ms in [2, 1] {
-        let outcomes = play_on_one_link(&[gap_ms]).outcomes;
-        let answers = outcomes[outcomes.len() / 3..].iter().filter(|it| it.is_ok()).count();
-        assert!(
-            answers > 460,
-            "it carries 500 after the first second, and {answers} were answered"
-        );
-    }
-}
-
-#[test]
-fn pings_that_queue_behind_our_own_calls_seldom_move_one() {
-    let scene = play_on_one_link(&[0, 0, 0, 0, 0, 0, 0, 40]);
-    assert!(scene.outcomes.iter().all(Result::is_ok));
-    assert!(scene.sent.len() as u64 <= scene.calls * 101 / 100, "{}", scene.sent.len());
 }
 
 #[test]

@@ -134,3 +134,17 @@ fn frontends_do_not_all_race_for_the_free_ones_among_far_servers_of_one_lane() {
     let Report { summary, jobs, .. } = simulate(&text.parse().unwrap(), &settings);
     assert!(summary.missed < 0.02 && jobs < 1.8, "{}, with {jobs} jobs a query", summary.missed);
 }
+
+/// A proxy's limit on calls once took that for a full link, and let one call through at a time (journal 6101).
+#[test]
+fn a_proxy_sheds_little_on_a_way_that_is_slow_and_uneven_but_not_full() {
+    let workload = "seed = 1\nduration_s = 3\nwarmup_s = 2\ndeadline_ms = 60
+        fleet = { servers = 6, spare = 0.0, frontends = 3, racks = 6 }
+        service = { lanes = 7, median_ms = 5, sigma = 0.25 }
+        network = { round_trip_ms = 6, jitter_ms = 6 }
+        traffic = { qps = [[0, 4800]], burst = 3 }";
+    let flags = Flags::parse_from(["sim", "--client", "tailcut", "--stolen", "0.15"]);
+    let settings = flags.assumptions.settings(Policy::Auto).unwrap();
+    let Report { jobs, summary, .. } = simulate(&workload.parse().unwrap(), &settings);
+    assert!(jobs > 0.8, "{jobs} jobs for each query, and {} missed", summary.missed);
+}

@@ -23,8 +23,6 @@ pub struct Call<C: Payload> {
     pub preparation: Duration,
     /// When it left for the frontend that we count on.
     pub sent_at: Time,
-    /// How much longer than the quickest it was on its way, as far as we know.
-    pub queued: Duration,
     /// Every connection that it has been sent on.
     pub tried: SmallVec<[LinkId; 2]>,
     /// Those that may yet answer. The last is the one that we count on.
@@ -49,7 +47,6 @@ impl<C: Payload> Call<C> {
             acknowledged: false,
             preparation: Duration::ZERO,
             sent_at: arrived,
-            queued: Duration::ZERO,
             tried: SmallVec::new(),
             open: SmallVec::new(),
             refusal: None,

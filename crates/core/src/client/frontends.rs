@@ -9,7 +9,7 @@ use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg32;
 use rustc_hash::FxSeededState;
 
-use super::in_transit::{InTransit, Sent};
+use super::in_transit::InTransit;
 use super::lateness::Lateness;
 use super::round_trip::RoundTrip;
 use super::{Action, CallId, FromClient, Payload};
@@ -231,10 +231,6 @@ pub struct Frontends {
     order: FxSeededState,
     last_link: u64,
     next_upkeep: Time,
-    /// How long the last call to arrive took, and when we heard of that.
-    last_trip: (Duration, Time),
-    /// When the latest call left that is known to have arrived.
-    delivered_until: Time,
     rng: Pcg32,
 }
 
@@ -247,8 +243,6 @@ impl Frontends {
             order: FxSeededState::with_seed(rng.random::<u64>() as usize),
             last_link: 0,
             next_upkeep: Time::ZERO,
-            last_trip: Default::default(),
-            delivered_until: Time::ZERO,
             rng,
         }
     }
@@ -275,18 +269,15 @@ impl Frontends {
         self.connected.iter().filter(is_out).map(|it| &it.address)
     }
 
-    /// How long each call has queued that is on the network, for all we know, and has at `most` this
-    /// timeout. Those for a frozen frontend are not on it. If one has long said nothing, the calls that
-    /// have ended were abandoned on their way.
-    pub fn calls_in_transit(&self, most: Duration, now: Time) -> impl Iterator<Item = Duration> {
-        self.connected.iter().flat_map(move |it| {
-            let is_heard = now - it.last_heard < UPKEEP_EVERY;
-            let counts = move |call: &&Sent| {
-                call.timeout <= most && (is_heard || !call.has_ended && it.state != State::Silent)
-            };
-            let queued = move |call: &Sent| (now - call.at).saturating_sub(it.round_trip.least());
-            it.in_transit.iter().filter(counts).map(queued)
-        })
+    /// The calls that are on the network, for all we know. Those for a frozen frontend are not. If
+    /// one has long said nothing, its expired calls were abandoned on their way.
+    pub fn calls_in_transit(&self, now: Time) -> usize {
+        let count = |it: &Frontend| match it.state {
+            _ if now - it.last_heard < UPKEEP_EVERY => it.in_transit.len(),
+            State::Silent => 0,
+            _ => it.in_transit.unexpired(now),
+        };
+        self.connected.iter().map(count).sum()
     }
 
     /// Among the healthiest that are no worse than `worst`, in our zone if possible, the less busy of two. That spreads the
@@ -319,21 +310,10 @@ impl Frontends {
         Some(&mut self.connected[index])
     }
 
-    /// A call has taken so long to some frontend and back.
-    pub fn note_trip(&mut self, took: Duration, now: Time) {
-        self.last_trip = (took, now);
-        self.delivered_until = self.delivered_until.max(now - took);
-    }
-
-    /// Whether a ping that left at this time, and was `allowed` so long, may be held up on our own path.
-    /// That is so if two frontends that were well owe a ping, and none at all has spoken since. It is also
-    /// so if calls still come through slowly, and all of them left before it.
-    pub fn is_our_path_slow(&self, pinged_at: Time, allowed: Duration) -> bool {
+    /// Whether two frontends that were well owe a ping, and none at all has spoken since.
+    pub fn is_our_path_stalled(&self) -> bool {
         let last_heard = self.connected.iter().map(|it| it.last_heard).max();
-        let owing = self.connected.iter().filter(|it| it.is_settled() && it.pinged_at > last_heard);
-        let (took, back_at) = self.last_trip;
-        owing.count() >= 2
-            || took > allowed / 2 && (self.delivered_until..back_at).contains(&pinged_at)
+        self.connected.iter().filter(|it| it.is_settled() && it.pinged_at > last_heard).count() >= 2
     }
 
     fn nearby(&self) -> impl Iterator<Item = &Frontend> {

@@ -9,6 +9,7 @@
 mod api;
 mod budget;
 mod calls;
+mod congestion;
 mod frontends;
 mod in_transit;
 mod lateness;
@@ -24,7 +25,7 @@ use budget::{Budget, MOST_TRIES};
 use calls::{Call, Calls};
 use frontends::{Frontends, Health};
 use round_trip::RoundTrip;
-use window::{FAR_MORE_TIME, Window};
+use window::Window;
 
 use crate::Time;
 use crate::frontend::Refusal;
@@ -43,7 +44,7 @@ const RESPONSE_DUE_STEP: f32 = 0.1;
 const KEPT_FOR_COLLECTING: u32 = 5;
 /// A tick that comes this late shows that we were paused, so a silence may be of our own making.
 const LATE_TICK: Duration = Duration::from_millis(2);
-/// While our own path seems stalled or full, a silence is borne for this many patiences. A copy would wait there too.
+/// While our own path seems stalled, a silence is borne for this many patiences. A copy would wait there too.
 const OWN_STALL: u32 = 4;
 /// How long before its deadline a call is given up, so that the caller hears of it in time.
 const MARGIN: Duration = Duration::from_millis(1);
@@ -132,9 +133,8 @@ impl<C: Payload> Client<C> {
         match event {
             Event::Call { id, caller, request, arrived, timeout } => {
                 self.stats.calls += 1;
-                let allowed = timeout.unwrap_or(self.usual_timeout);
-                let ahead = self.frontends.calls_in_transit(FAR_MORE_TIME * allowed, now);
-                if self.window.sheds(allowed, ahead, now) {
+                let in_transit = || self.frontends.calls_in_transit(now);
+                if self.window.sheds(timeout.unwrap_or(self.usual_timeout), in_transit, now) {
                     let outcome = Err(Refusal::Overloaded);
                     return self.actions.push_back(Action::Respond { caller, outcome });
                 }
@@ -191,6 +191,9 @@ impl<C: Payload> Client<C> {
     }
 
     fn hear(&mut self, link: LinkId, message: FromFrontend<C>, now: Time) {
+        let Some(frontend) = self.frontends.get_mut(link) else { return };
+        frontend.last_heard = now;
+        self.budget.heard();
         let word = match message {
             FromFrontend::Alive { .. } | FromFrontend::Decoding { .. } => None,
             FromFrontend::Receipt { id, held, .. } => Some((id, held)),
@@ -198,12 +201,13 @@ impl<C: Payload> Client<C> {
                 Some((id, Duration::ZERO))
             }
         };
-        if let Some((id, held)) = word {
-            self.note_delivery(link, id, held, now);
+        if let Some((id, held)) = word
+            && let Some((took, timeout)) = frontend.in_transit.arrive(id, held, now)
+        {
+            frontend.round_trip.takes_at_best(took, now);
+            let queued = took - frontend.round_trip.least().min(timeout);
+            self.window.note_trip(id, queued, timeout, now);
         }
-        let Some(frontend) = self.frontends.get_mut(link) else { return };
-        frontend.last_heard = now;
-        self.budget.heard();
         let stall = self.usual_timeout / 4;
         match message {
             FromFrontend::Alive { ready, usual_timeout, point, is_remote } => {
@@ -258,20 +262,6 @@ impl<C: Payload> Client<C> {
         }
     }
 
-    /// A frontend has said something of a call that it has `held` for so long.
-    fn note_delivery(&mut self, link: LinkId, id: CallId, held: Duration, now: Time) {
-        let Some(frontend) = self.frontends.get_mut(link) else { return };
-        let Some((took, timeout)) = frontend.in_transit.arrive(id, held, now) else { return };
-        frontend.round_trip.takes_at_best(took, now);
-        // A frontend holds a call from its first bytes on, and the rest may queue too.
-        let queued = (took + held).saturating_sub(frontend.round_trip.least().min(timeout));
-        self.frontends.note_trip(took, now);
-        self.window.note_delivery(queued, now);
-        if let Some(call) = self.calls.get_mut(id) {
-            call.queued = queued;
-        }
-    }
-
     /// The sooner a silence shows, the more time there is to collect the output or to run it again.
     fn time_answer(&mut self, id: CallId, now: Time) {
         let was_overdue = now > self.schedule(id).response_due;
@@ -307,8 +297,7 @@ impl<C: Payload> Client<C> {
             Refusal::Unavailable => was_sent,
             _ => true,
         };
-        let is_worth_it =
-            call.tried.len() == 1 && is_rare && !is_final && !self.window.is_full(now);
+        let is_worth_it = call.tried.len() == 1 && is_rare && !is_final && !self.window.is_full();
         if !(is_worth_it && self.send(id, Health::Resting, now)) {
             self.finish(id, Err(refusal), now);
         }
@@ -368,7 +357,7 @@ impl<C: Payload> Client<C> {
             }
             // On a full network a long call is abandoned on its way, so no reply will show its trip.
             if !call.acknowledged && now - frontend.last_heard < schedule.timeout / 4 {
-                call.queued = now - call.sent_at;
+                self.window.note_trip(id, now - call.sent_at, schedule.timeout, now);
             }
             return self.finish(id, Err(Refusal::Deadline), now);
         }
@@ -399,7 +388,7 @@ impl<C: Payload> Client<C> {
                 expires
             }
             // A full network makes everything overdue, and pings would only fill it further.
-            None if self.window.is_full(now) && now < frontend.last_heard + schedule.timeout => {
+            None if self.window.is_full() && now < frontend.last_heard + schedule.timeout => {
                 now + patience
             }
             None if self.budget.spend_ping(self.usual_timeout, now) => {
@@ -411,8 +400,7 @@ impl<C: Payload> Client<C> {
             Some(pinged_at) if now < pinged_at + patience => pinged_at + patience,
             Some(_) if now - due >= LATE_TICK => now + LEAST_PATIENCE / 2,
             Some(at) => {
-                if now < at + patience * OWN_STALL && self.frontends.is_our_path_slow(at, patience)
-                {
+                if now < at + patience * OWN_STALL && self.frontends.is_our_path_stalled() {
                     return self.calls.check_at(id, expires.min(now + LEAST_PATIENCE / 2));
                 }
                 let frontend = self.frontends.get_mut(link).expect("it has an open call");
@@ -503,9 +491,7 @@ impl<C: Payload> Client<C> {
         let call = self.calls.remove(id)?;
         let has_expired = now + MARGIN >= call.arrived + call.timeout.unwrap_or(self.usual_timeout);
         for &link in &call.open {
-            let frontend = self.frontends.get_mut(link).expect("it has an open call");
-            frontend.open_calls -= 1;
-            frontend.in_transit.end(id);
+            self.frontends.get_mut(link).expect("it has an open call").open_calls -= 1;
             if !has_expired {
                 self.actions.push_back(Action::Send { link, message: FromClient::Cancel(id) });
             }
@@ -516,11 +502,9 @@ impl<C: Payload> Client<C> {
     fn finish(&mut self, id: CallId, outcome: Result<Reply<C>, Refusal>, now: Time) {
         let Some(call) = self.withdraw(id, now) else { return };
         // If we were paused ourselves, an answer may be waiting that is no longer wanted.
-        let timeout = call.timeout.unwrap_or(self.usual_timeout);
-        let is_late = now > call.arrived + timeout;
+        let is_late = now > call.arrived + call.timeout.unwrap_or(self.usual_timeout);
         let outcome = if is_late { Err(Refusal::Deadline) } else { outcome };
-        let answered_in = outcome.is_ok().then(|| now - call.arrived);
-        self.window.note_outcome(answered_in, call.queued, timeout, now);
+        self.window.note_outcome(outcome.is_ok(), now);
         let outcome = outcome.or_else(|ours| call.refusal.ok_or(ours));
         self.actions.push_back(Action::Respond { caller: call.caller, outcome });
     }

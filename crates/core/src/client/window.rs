@@ -1,106 +1,60 @@
-//! Keeps a client from sending more calls than their way carries in time (journal 6101).
-//!
-//! A call waits for as long as the way takes to deliver those that are ahead of it. That queue may be of
-//! others' making, and may do no harm. So nothing is refused until most calls have failed in it.
+//! [Congestion control](Congestion) for a client's calls. A queue on their way may be of
+//! others' making, and may do no harm. So the window begins and shrinks only while most calls fail too.
 
 use std::time::Duration;
 
+use super::CallId;
+use super::congestion::Congestion;
 use crate::Time;
+use crate::protocol::LinkId;
 
-/// A call has queued if it took one part in this many of its time more than the quickest do.
-const QUEUED: u32 = 8;
-/// Each outcome and each delivery counts for one part in this many.
-const MEMORY: u32 = 16;
-/// The limit goes once no call has failed for this long, or once it has been of no help for as long.
+/// The network is full if calls keep queueing in it for one part in this many of their time.
+const QUEUEING_BORNE: u32 = 8;
+/// A call is in transit for only a part of its life, so it counts as this many jobs.
+const JOBS_PER_CALL: usize = 4;
+/// Each outcome counts for one part in this many.
+const MEMORY: f32 = 16.0;
+/// The window goes this long after most calls last failed. Only that shows whether it is still needed.
 const KEPT: Duration = Duration::from_secs(5);
-/// The share of its time that a call may expect to queue for, at first.
-const FIRST_SHARE: f32 = 0.33;
-const LEAST_SHARE: f32 = 1.0 / QUEUED as f32;
-/// A call that queued and failed takes this off that share.
-const STEP: f32 = 0.02;
-/// An answer adds this much of a step, so that one call in 20 fails.
-const FOR_AN_ANSWER: f32 = 0.05;
-/// So does one that came in the first half of its time. The way may only have become longer.
-const FOR_AN_EARLY_ANSWER: f32 = 0.5;
-/// A call overtakes those that have over this many times its time.
-pub const FAR_MORE_TIME: u32 = 4;
 
 #[derive(Default)]
 pub struct Window {
-    /// The share of the calls that lately queued and got no answer.
+    congestion: Congestion,
+    /// The share of the calls that were sent lately and got no answer.
     failed: f32,
-    limit: Option<Limit>,
-    /// How long the way has lately taken for each call, and when it last delivered one.
-    turn: Duration,
-    delivered_at: Time,
-    full_until: Time,
-}
-
-struct Limit {
-    share: f32,
-    /// That of the calls that failed.
-    timeout: Duration,
-    ends_at: Time,
+    failing_at: Time,
 }
 
 impl Window {
-    /// A frontend has a call that `queued` for so long.
-    pub fn note_delivery(&mut self, queued: Duration, now: Time) {
-        let turn = queued.min(now - std::mem::replace(&mut self.delivered_at, now));
-        self.turn = (self.turn * (MEMORY - 1) + turn) / MEMORY;
-    }
-
-    /// `answered_in` is `None` for a call that got no answer.
-    pub fn note_outcome(
-        &mut self,
-        answered_in: Option<Duration>,
-        queued: Duration,
-        timeout: Duration,
-        now: Time,
-    ) {
-        let has_failed = answered_in.is_none() && queued > timeout / QUEUED;
-        self.failed += (f32::from(has_failed) - self.failed) / MEMORY as f32;
-        self.limit.take_if(|it| now > it.ends_at);
-        if has_failed && self.failed > 0.5 {
-            let share = self.limit.take().map_or(FIRST_SHARE, |it| it.share);
-            self.limit = Some(Limit { share, timeout, ends_at: now + KEPT });
-        }
-        let Some(Limit { share, ends_at, .. }) = &mut self.limit else { return };
-        let steps = match answered_in {
-            Some(took) if took < timeout / 2 => FOR_AN_EARLY_ANSWER,
-            Some(_) => FOR_AN_ANSWER,
-            None => -f32::from(has_failed),
-        };
-        *share = (*share + steps * STEP).clamp(LEAST_SHARE, 1.0);
-        if has_failed && *share > LEAST_SHARE + STEP {
-            *ends_at = now + KEPT;
+    pub fn note_outcome(&mut self, is_answer: bool, now: Time) {
+        self.failed += (f32::from(!is_answer) - self.failed) / MEMORY;
+        if self.is_failing() {
+            self.failing_at = now;
         }
     }
 
-    /// Whether a call has just been refused.
-    pub fn is_full(&self, now: Time) -> bool {
-        now < self.full_until
+    fn is_failing(&self) -> bool {
+        self.failed > 0.5
     }
 
-    /// Whether to refuse a call with this `timeout`. `ahead` has how long each call before it has queued.
-    pub fn sheds(
-        &mut self,
-        timeout: Duration,
-        ahead: impl Iterator<Item = Duration>,
-        now: Time,
-    ) -> bool {
-        let applies = |it: &&Limit| now <= it.ends_at && timeout <= FAR_MORE_TIME * it.timeout;
-        let Some(limit) = self.limit.as_ref().filter(applies) else { return false };
-        let (calls, longest) =
-            ahead.fold((0, Duration::ZERO), |all, it| (all.0 + 1, it.max(all.1)));
-        // The delivery that is still to come counts too, or a way that delivers nothing would seem quick.
-        let turn = self.turn + longest.min(now - self.delivered_at) / MEMORY;
-        // A way that was idle may take a burst in its stride.
-        let has_queue = longest > timeout / QUEUED || self.is_full(now);
-        let is_shed = has_queue && turn * calls > timeout.mul_f32(limit.share);
-        if is_shed {
-            self.full_until = limit.ends_at.min(now + timeout);
+    pub fn note_trip(&mut self, id: CallId, queued: Duration, timeout: Duration, now: Time) {
+        if self.is_failing() {
+            // Each counts as if it had a link of its own, since the way to one frontend can be full too.
+            let allowed = timeout / QUEUEING_BORNE;
+            self.congestion.record(LinkId(id.0), [allowed, allowed, queued], now);
+        } else if now - self.failing_at < KEPT {
+            self.congestion.widen(now);
+        } else {
+            self.congestion = Congestion::default();
         }
-        is_shed
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.congestion.is_full()
+    }
+
+    /// Whether to refuse a call with this `timeout`.
+    pub fn sheds(&mut self, timeout: Duration, in_transit: impl Fn() -> usize, now: Time) -> bool {
+        self.congestion.sheds(timeout / QUEUEING_BORNE, || JOBS_PER_CALL * in_transit(), now)
     }
 }
