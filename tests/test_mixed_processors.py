@@ -444,9 +444,12 @@ def test_a_running_server_changes_to_the_precedent_that_a_restored_store_holds(n
     deploy_from(nodes, processors.AVX2, model, program=built(PREVIOUS))
     newer = start(nodes, "newer", **on(nodes, processors.AVX2))
     [stored] = nodes.folder.glob("store/reports/*precedent*")
+    copies = "store/bundles/*/precedent-*"
+    [copy] = wait_until(lambda: list(nodes.folder.glob(copies)), "the second copy")
     # It is frozen so that it cannot write its own back first.
     newer.process.send_signal(signal.SIGSTOP)
     stored.unlink()
+    copy.unlink()
     older = start(nodes, "older", **on(nodes, processors.SSE))
     newer.process.send_signal(signal.SIGCONT)
     wait_until(lambda: newer.log.read_text().count("loaded version") == 2, "a second load")
