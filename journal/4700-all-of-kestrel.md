@@ -9,7 +9,7 @@ One machine has a fiftieth of the cores that these need, and its nodes all share
 4. At the full rate, both hops through a frontend's machine slowed on every machine at once. How much can one machine's tunnel relay, with no tailcut in it?
 
 ## The result
-**Every goal of 0.1% is missed, and no answer was wrong.** [The manual](../benchmarks/kestrel.md) has the tables and the method, and [4702](4702-where-the-time-goes-at-full-size.md) splits the time. These are all the runs that were made. All were on Zen 5. We gave one set of Zen 3 back unused, since its lanes would need over 1,500 cores.
+**Every goal of 0.1% is missed, and no answer was wrong.** [The tables](#the-tables) are below, and [4702](4702-where-the-time-goes-at-full-size.md) splits the time. These are all the runs that were made. All were on Zen 5. We gave one set of Zen 3 back unused, since its lanes would need over 1,500 cores.
 
 | Run | Rate | Missed % | The largest cause |
 |---|--:|--:|---|
@@ -68,3 +68,38 @@ Of the 1,172 misses, 539 were the clients' own pauses, and 188 were `frontend_pa
 
 ## What it cost
 Starting 254 machines took 110 core-hours, giving them their files 29, each run 33 to 41, and checking 11.7 million answers on the callers 36. Starting one machine first shows the processor, and the rest then had the same.
+
+## The tables
+The fleet had 1,478 cores of AMD Zen 5: 130 servers of 8 cores and seven lanes, 62 frontends of 7 cores, and etcd. Each of 62 callers had a proxy and a machine of 8 cores. The network was a tunnel that uses the machines' own cores, with a round trip of 2 to 4 ms. There was no TLS.
+
+The model was EfficientNet-Lite0 in int8, which has the right label for 74.9% of 4,000 ImageNet photos as it is served. The photos were 250 of those, saved at 640 pixels or less and about 75 kB, and each query's copy was altered so that no input was repeated. Traffic came in albums of three, and the busiest caller sent 1.9 times as much as the quietest. Servers froze 1% of the time. One was cut off, four were killed, and then a frontend was killed.
+
+Each column is one run of 30 s, after 5 s of warm-up. The large fleet ran commit `d41debdd`. The small one had 22 servers and 11 frontends, of 8 cores each, lost one server in place of four, and ran `a6eaa934`. Every exact answer was checked, and so was every reconstruction whose group had one caller. [The rows](../benchmarks/results/kestrel.jsonl) have each machine's figures.
+
+| Photos a second | 20,500 | 60,000 | 90,000 | 120,000 | 120,000 |
+|---|--:|--:|--:|--:|--:|
+| The fleet's cores | 268 | 1,478 | 1,478 | 1,478 | 1,478 |
+| **Missed %** | **0.10** | **4.3** | **2.7** | **7.7** | **22** |
+| Of that, by pauses in the clients' own sending | 0.07 | 2.4 | 1.6 | 1.6 | 3.0 |
+| Rebuilt % | 0.001 | 0.001 | 0.001 | 0.15 | 0.13 |
+| Median ms | 13 | 12 | 13 | 26 | 40 |
+| A server's CPU for a photo, ms | 3.3 | 3.2 | 3.2 | 3.5 | 3.5 |
+| A frontend's CPU for a photo, ms | 0.33 | 0.43 | 0.40 | 0.38 | 0.37 |
+| A proxy's CPU for a photo, ms | 0.20 | 0.26 | 0.23 | 0.22 | 0.23 |
+| CPU that the median and the worst caller lost, % | 9, 18 | 8, 59 | 10, 56 | 7, 52 | 11, 46 |
+
+At the full rate, a million photos took 3.4 core-hours of the fleet, busy or not, and 84 GB between frontends and servers. Lanes take about twice as long on Zen 4 and four times as long on Zen 3, so those need that many more servers.
+
+[A quarter of the rate](4400-a-quarter-of-kestrel.md), with the larger EfficientNet-Lite2 on 596 cores, missed 2.2% to 2.7%.
+
+### Give callers CPU that they can count on
+
+A proxy leaves a frontend that is short of CPU, but it shares its caller's machine. This table sorts the same photos by the most time that one of their caller's cores lost in the 150 ms after they were due. Each cell is the percentage that was missed, and then the share of all photos.
+
+| The caller's core lost | 20,500 | 60,000 | 90,000 | 120,000 | 120,000 |
+|---|--:|--:|--:|--:|--:|
+| Under 20 ms | 0.056 (56%) | 0.004 (52%) | 0.015 (53%) | 3.6 (54%) | 12 (40%) |
+| 20 to 60 ms | 0.017 (39%) | 0.090 (28%) | 0.12 (27%) | 4.5 (31%) | 16 (34%) |
+| More | 1.2 (5%) | 22 (20%) | 14 (19%) | 30 (15%) | 47 (26%) |
+
+So up to 90,000 a second, callers that kept their CPU met the goal. At 120,000 they did not.

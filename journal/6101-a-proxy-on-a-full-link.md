@@ -1,5 +1,7 @@
 # 6101. A proxy on a full link
 
+**The limit below is no longer in tailcut.** [It was taken back](#it-was-taken-back).
+
 ## The problem
 A proxy missed far more than a capped link made necessary ([4543](bugs/4543-a-proxy-on-a-full-link.md)). We capped only the proxy's link ([the patch](6100-trials.patch)), where 4543 capped every node's, so our figures for the old code are lower. One proxy sent 400 JPEGs of 79 kB a second to four frontends, with a round trip of 2 ms and a model that took 3 ms and the decoding. A run lasted 6 s.
 
@@ -38,3 +40,14 @@ These are missed % in the simulation of [2496](bugs/2496-proxies-kept-a-full-net
 | After | **49.5** | 74.1 | 90.0 | 97.2 |
 
 The limit counts calls and not bytes, so it refuses a small photo as readily as a large one. A sudden flood still loses most of its first 300 ms. A frontend that freezes while its proxy's link is full is left up to three patiences later.
+
+## It was taken back
+At full size, starved callers missed nearly everything ([6010](6010-all-of-kestrel-again.md)). The simulator then showed why. On a way that is slow and uneven but not full, calls fail whatever the load. Refusing some lengthens the gaps between deliveries, which passes for a slower way, until one call goes at a time.
+
+| Simulated, two seeds: missed %; jobs a query | The window of jobs | This limit |
+|---|--:|--:|
+| A round trip of 8 ms, jitter of 3, and 30% stolen | 41; 1.11 | 68; 0.39 |
+| 6 ms, jitter of 6, and 15% stolen | 64; 1.05 | 97; 0.05 |
+| Frontends that stall 30% of the time | 7.1; 1.10 | 8.3; 1.09 |
+
+Shared machines are more common than a proxy's full link, so the window of jobs is back, and the rule for pings went too. [The patch](6101-window.patch) has both. A second try should check that refusing has made the other calls quicker. `a_proxy_sheds_little_on_a_way_that_is_slow_and_uneven_but_not_full` fails with the patch.

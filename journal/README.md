@@ -75,6 +75,19 @@ New entries go here, in order.
 - [5600](5600-an-independent-check-of-the-tests.md) An independent check of the tests
 - [5650](5650-an-independent-check-of-changed-tests.md) An independent check of changed tests
 - [5700](5700-the-known-bugs-of-0.6.md) The known bugs of 0.6, row by row
+- [6000](6000-where-the-time-goes-in-three-zones.md) Where the time goes in three zones
+- [6001](6001-lanes-that-went-to-waste.md) Lanes that went to waste
+- [6002](6002-why-a-sound-canary-missed-more.md) Why a sound canary missed more
+- [6010](6010-all-of-kestrel-again.md) All of Kestrel, again
+- [6050](6050-the-goals-for-speed.md) The goals for speed, one by one
+- [6100](6100-lost-packets.md) Lost packets
+- [6101](6101-a-proxy-on-a-full-link.md) A proxy on a full link
+- [6200](6200-a-restart-is-mostly-a-load.md) A restart is mostly a load
+- [6201](6201-idle-time-was-not-free.md) Idle time was not free
+- [6300](6300-where-a-photos-cpu-goes.md) Where a photo's CPU goes
+- [6301](6301-a-jpegs-colours-and-codes.md) A JPEG's colours and codes
+- [6302](6302-fewer-products.md) Fewer products
+- [6405](6405-wrong-answers-that-stay-open.md) The wrong answers that stay open, and why
 
 ## The job
 - [01](001-the-main-job.md) The main job, the main number, and the shape of the system

@@ -821,3 +821,12 @@ Each entry says how a bug showed, what caused it and how it was mended. [The jou
 - [5505](5505-an-update-emptied-a-model.md) A rolling update took a model off every server
 - [5506](5506-a-heading-became-a-label.md) A heading became one of CLIP's labels
 - [5507](5507-a-machine-cleared-itself-at-a-new-frontend.md) A wrong machine cleared itself at a new frontend
+- [6001](6001-a-slow-server-was-probed-while-it-answered.md) A slow server was probed while it answered queries
+- [6102](6102-a-trickle-taught-a-frontend-a-low-rate.md) A trickle taught a frontend a low rate
+- [6300](6300-workers-had-no-huge-pages.md) Workers had no huge pages
+- [6400](6400-a-second-bundle-store-began-a-new-fleet.md) After a wipe, a deploy to a second bundle store began a new fleet
+- [6401](6401-a-lone-server-kept-its-old-scores.md) A lone server that was cut off kept the scores that `record-answers` had replaced
+- [6402](6402-a-lost-precedent-moved-the-scores.md) A lost precedent moved a version's scores
+- [6403](6403-two-releases-did-not-share-failed-inputs.md) Frontends of two releases did not share failed inputs
+- [6404](6404-a-rollback-went-by-a-disk-from-before-a-restore.md) A rollback went by a disk from before a restore
+- [6406](6406-train2017-was-taken-for-a-class.md) `train2017` was taken for a class

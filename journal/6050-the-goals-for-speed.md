@@ -1,0 +1,1 @@
+# 6050. The goals for speed, one by one
