@@ -10,8 +10,8 @@ use std::{fs, thread};
 
 use tailcut_bundle::{Bundle, memory};
 
-/// A load needs less than this many times the size of its files.
-const LOAD_IN_COPIES: u64 = 5;
+/// A load needs less than this many times the size of its files, even one that takes more to end sooner.
+const LOAD_IN_COPIES: u64 = 12;
 /// Loads run together if they leave this much for the models' jobs.
 const AMPLE_BYTES: u64 = 1 << 30;
 /// A load waits this long to learn the size of an earlier bundle that is still being fetched.
