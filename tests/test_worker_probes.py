@@ -6,6 +6,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
+import numpy as np
 import pytest
 
 from fleets import DEMO_BUNDLE, wait_until
@@ -28,6 +29,7 @@ def arc_tangent_that(effect: str, flag) -> str:
     return f"""
         #define _GNU_SOURCE
         #include <dlfcn.h>
+        #include <sched.h>
         #include <signal.h>
         #include <stdio.h>
         #include <string.h>
@@ -65,6 +67,33 @@ def test_a_wrong_worker_takes_no_query_four_seconds_later(nodes, images, clients
 
     with ThreadPoolExecutor(clients) as pool:
         assert max(pool.map(wrong_until, range(clients))) < PROMISED_S
+
+
+@pytest.mark.parametrize("lanes", [1, 2])
+def test_a_fault_that_no_probe_shows_is_found_while_checks_get_no_idle_time(nodes, images, lanes):
+    deploy(nodes, SLOW_ARC_TANGENT)
+    grey, flag = np.full_like(images[:1], 77), nodes.folder / "wrong"
+    starves = "while (sched_getscheduler(0) == SCHED_IDLE) usleep(10000)"
+    is_grey = "(x > 76.9 && x < 77.1) || (x > .3015 && x < .3025)"
+    library = arc_tangent_that(f"{starves}; if ({is_grey}) return -1", flag)
+    (server := server_on(nodes, library, f"--lanes={lanes}")).ready()
+    fleet = nodes.frontend()
+    right = wait_until(lambda: scores(fleet, grey), "an answer")
+    flag.touch()
+    began = time.monotonic()
+
+    def wrong_until(_) -> float:
+        last = 0
+        while (sent := time.monotonic() - began) < 2 * PROMISED_S:
+            if "its output for a known input is off" in server.log.read_text():
+                break
+            if scores(fleet, grey) not in (None, right):
+                last = sent
+        return last
+
+    with ThreadPoolExecutor(6) as pool:
+        assert max(pool.map(wrong_until, range(6))) < PROMISED_S
+    server.wait_for_log("its output for a known input is off")
 
 
 def test_a_worker_that_goes_wrong_while_others_serve_is_found_before_it_is_needed(nodes, images):

@@ -1,6 +1,5 @@
 //! A bundle on our own ONNX Runtime, in worker processes.
 
-use std::collections::VecDeque;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Mutex};
@@ -21,6 +20,7 @@ use crate::probes::{self, Probe, Wrong};
 use crate::process::{
     Failure, Footprint, Lease, Limits, Pool, Prober, Reply, Runner, Wake, exit_to_restart,
 };
+use crate::samples::Samples;
 use crate::settings::Settings;
 use crate::tolerance::Tolerance;
 
@@ -46,9 +46,7 @@ pub struct Embedded {
     wake: Wake,
     prober: Prober,
     probes: Vec<Probe>,
-    /// Probes miss most of a model and all of another worker's own memory. So checks repeat a recent
-    /// query too: the older of these two, which was answered before the last check.
-    samples: Mutex<VecDeque<Arc<Probe>>>,
+    samples: Arc<Mutex<Samples>>,
     takes_samples: bool,
     wants_sample: AtomicBool,
     has_had_jobs_since_check: AtomicBool,
@@ -96,7 +94,8 @@ impl Embedded {
         if takes_samples && !bundle.graph(Role::Model).may_hang {
             probes.extend(known_photos::probe(bundle, &mut runner));
         }
-        let prober = prober(bundle, settings.drift_on(device), &probes);
+        let samples = Arc::default();
+        let prober = prober(bundle, settings.drift_on(device), &probes, Arc::clone(&samples));
         let embedded = Self {
             bundle: bundle.clone(),
             pool: start_pool(&mut runner, &settings, (cost, footprint), &wake, &prober)?.into(),
@@ -107,7 +106,7 @@ impl Embedded {
             wake,
             prober,
             probes,
-            samples: Mutex::default(),
+            samples,
             takes_samples,
             wants_sample: takes_samples.into(),
             has_had_jobs_since_check: false.into(),
@@ -167,7 +166,10 @@ impl Embedded {
         // No client may choose how long a check takes.
         let is_quick = !self.bundle.graph(role).may_hang || took < 4 * self.cost;
         if role == Role::Model && is_quick && self.wants_sample.swap(false, Relaxed) {
-            self.samples.lock().unwrap().push_back(Probe::of_query(input, &output).into());
+            self.samples
+                .lock()
+                .unwrap()
+                .add(Probe::of_query(input, &output).into(), Instant::now());
         }
         Ok(output)
     }
@@ -212,11 +214,11 @@ impl Embedded {
             check(bundle, &mut fresh, settings.drift_on(settings.device), probes)?;
             pool.exchange_with(&mut fresh, began);
         }
+        // They may be the answers of a copy that was wrong.
+        *self.samples.lock().unwrap() = Samples::default();
         // The old one is let go of outside the lock, which the serving loop takes.
         let _old = std::mem::replace(&mut *self.pool.lock().unwrap(), pool);
         *self.checker.lock().unwrap() = fresh;
-        // They may be the answers of a copy that was wrong.
-        self.samples.lock().unwrap().clear();
         self.reloads.fetch_add(1, Relaxed);
         (self.wake)();
         Ok(())
@@ -259,7 +261,7 @@ impl Engine for Embedded {
 
     fn check(&self, probes: &[&Probe]) -> Result<()> {
         let has_jobs = self.has_had_jobs_since_check.swap(false, Relaxed);
-        let sample = self.samples.lock().unwrap().front().cloned();
+        let sample = self.samples.lock().unwrap().for_check();
         let checker = &mut *self.checker.lock().unwrap();
         checker.priority = match checker.source.forks() && self.cost >= QUICK {
             true => Priority::low_for(if has_jobs { YIELD_TO_JOBS } else { YIELD }),
@@ -269,8 +271,7 @@ impl Engine for Embedded {
             checker,
             &Vec::from_iter(probes.iter().copied().chain(sample.as_deref())),
         )?;
-        let mut samples = self.samples.lock().unwrap();
-        *samples = samples.pop_back().into_iter().collect();
+        self.samples.lock().unwrap().pass_check();
         self.wants_sample.store(self.takes_samples, Relaxed);
         Ok(())
     }
@@ -311,14 +312,23 @@ fn start_pool(
 }
 
 /// For the workers that serve. One has only a job's time for it, so to overrun is not to be wrong.
-fn prober(bundle: &Arc<Bundle>, tolerance: Tolerance, probes: &[Probe]) -> Prober {
+/// They repeat a query too, since a check may wait for idle time for longer than a term (journal 6210).
+fn prober(
+    bundle: &Arc<Bundle>,
+    tolerance: Tolerance,
+    probes: &[Probe],
+    samples: Arc<Mutex<Samples>>,
+) -> Prober {
     let bundle = bundle.clone();
     let probes = Vec::from_iter(probes.iter().filter(|it| it.role == Role::Model).cloned());
     Arc::new(move |runner| {
-        let Some(probe) = probes.choose(&mut rand::rng()) else { return Ok(()) };
-        probe.check(&bundle, tolerance, || match runner.run(probe.role, &probe.input) {
-            Err(Failure::Failed(how)) => Err(Wrong { how, is_steady: true }.into()),
-            result => result.map_err(Failure::into_error),
+        let (probe, sample) =
+            (probes.choose(&mut rand::rng()), samples.lock().unwrap().for_worker());
+        probe.into_iter().chain(sample.as_deref()).try_for_each(|probe| {
+            probe.check(&bundle, tolerance, || match runner.run(probe.role, &probe.input) {
+                Err(Failure::Failed(how)) => Err(Wrong { how, is_steady: true }.into()),
+                result => result.map_err(Failure::into_error),
+            })
         })
     })
 }

@@ -34,6 +34,7 @@ mod priority;
 mod probes;
 mod process;
 mod reference;
+mod samples;
 mod send_queue;
 mod settings;
 mod spare_time;
