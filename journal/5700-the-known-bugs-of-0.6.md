@@ -28,7 +28,7 @@ An independent review listed the bugs of `db498c4a` by cause, with a reproductio
 |---|---|---|---|
 | W1 | The parity model's output leaves as exact | Fixed | 5000 |
 | W2 | A graph is optimised twice | Fixed. A stored version changes at `record-answers` | 5100, 5101 |
-| W3 | Arithmetic is shared on trust | Fixed, with RW3 to RW6 and RW31. RW16: no fix. RW17 is fixed, after a `sync` if servers may not write the bundle store | 4150, 5102, 5107 to 5109, 6402 |
+| W3 | Arithmetic is shared on trust | Fixed, with RW3 to RW6 and RW31. RW16: no fix. RW17 is fixed, after a `sync` if servers may not write the bundle store | 4150, 5102, 5107 to 5109, 6402, 6411, 6413 |
 | W4 | A rollback does not take effect | Fixed, with RC8 and RC19. RD35 stays, since stopping at once would lose queries. RW10 is unchanged | 5203, 5251, 5255, 5501 |
 | W5 | Wrong servers stay | Fixed, and RW12 for idle fleets. RW8, RW28 and RC25 to RC27: no fix | 5107, 5300 to 5304, 5320, 5507 |
 | W6 | An album drops a photo | Fixed | 5305 |
@@ -58,7 +58,7 @@ Most rows that were not reached have no expected failure yet.
 
 ## What independent tests found since
 
-Three tests at `bcf0bbb2` made 23 finds, nearly all in work that was never released. Three more then tried the fixes, and made 22. **The latest fixes, 5150 to 5153, 5250 to 5256, 5506, 5507 and 6400 to 6406, have had no such test.**
+Three tests at `bcf0bbb2` made 23 finds, nearly all in work that was never released. Three more then tried the fixes, and made 22. A later one tried the fixes from 6400 on, and made five. **The fixes 5150 to 5153, 5250 to 5256, 5506, 5507 and 6410 to 6414 have had no such test.**
 
 | Find | State | Entries |
 |---|---|---|
@@ -81,7 +81,9 @@ Three tests at `bcf0bbb2` made 23 finds, nearly all in work that was never relea
 | Fences were lost by a move or a restore | Fixed | 5254 |
 | The cached way back lacked new answers | Fixed | 5255 |
 | A wrong machine cleared itself at a new frontend, or by leaving | Fixed | 5507 |
-| After a wipe, a deploy to a second bundle store begins a new fleet | Fixed | 5252, 6400 |
+| After a wipe, a deploy to a second bundle store begins a new fleet | Fixed, also after `--if-new` and after a trial | 5252, 6400, 6410, 6414 |
+| A precedent's second copy was missed in a folder that was not mounted, and left behind by a move | Fixed | 6411, 6413 |
+| A bundle store that was moved whole lost its known answers | Fixed | 6412 |
 | Frontends of two releases do not share failed inputs | Fixed. Our fix had caused it | 5310, 6403 |
 | A backup from before a move leaves two ledgers with one id | Only if the old place lost its orders too: no fix | 6405 |
 

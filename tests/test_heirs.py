@@ -143,6 +143,33 @@ def test_a_deploy_to_a_second_bundle_store_begins_no_new_fleet_after_a_wipe(node
     assert versions(nodes) == "12" and models(nodes)[0]["current"] == "1"
 
 
+def test_a_deploy_to_a_second_bundle_store_finds_the_orders_after_a_wipe(nodes):
+    stored(nodes, DEMO_BUNDLE)
+    deploy = ["deploy", SECOND, "--if-new", f"--bundle-store={nodes.folder}/second"]
+    nodes.run(*deploy)
+    wipe(nodes)
+    done = nodes.run(*deploy, check=False)
+    assert done.returncode or versions(nodes) == "12", versions(nodes)
+    assert f"sync --bundle-store {nodes.folder}/bundles" in done.stderr
+
+
+def test_a_trial_that_moves_to_the_second_bundle_store_leaves_its_signpost(nodes):
+    stored(nodes, DEMO_BUNDLE)
+    second = f"--bundle-store={nodes.folder}/second"
+    nodes.run("deploy", SECOND, second)
+    nodes.etcd.back_up()
+    on_spare = spare_from_the_backup(nodes)
+    name = re.search(r"orders\.[\w.]+", nodes.run("sync", "--restored", on_spare).stdout)[0]
+    nodes.run("deploy", DEMO_BUNDLE, second, on_spare)
+    for place in ["bundles", "second"]:
+        (nodes.folder / place / name).unlink()
+    wipe(nodes)
+    refused = nodes.run("deploy", SECOND, "--if-new", second, check=False)
+    assert refused.returncode and not models(nodes)
+    nodes.run(*re.search(r"`tailcut (sync.*?)`", refused.stderr)[1].split())
+    assert versions(nodes) == "12"
+
+
 def test_a_new_fleet_can_begin_in_a_second_bundle_store_if_it_is_meant_to(nodes):
     stored(nodes, DEMO_BUNDLE)
     deploy = ["deploy", SECOND, f"--bundle-store={nodes.folder}/second"]

@@ -202,6 +202,53 @@ def test_sync_keeps_a_precedent_for_servers_that_do_not_copy_it(nodes, images, m
     assert one_answer(frontend, [start(nodes, "newer")], images // 32) == before
 
 
+def test_a_bundle_folder_that_is_not_mounted_does_not_pass_for_no_precedent(nodes, images, model):
+    older = on(nodes, processors.SSE)
+    nodes.run("deploy", model)
+    first, frontend = start(nodes, "older", **older), nodes.frontend()
+    before = one_answer(frontend, [first], images // 32)
+    wait_until(lambda: second_copies(nodes), "its second copy")
+    stop(first)
+    precedent(nodes).unlink()
+    bundles, away = nodes.folder / "store/bundles", nodes.folder / "away"
+    bundles.rename(away)
+    bundles.mkdir()
+    newer = nodes.start("server", f"--listen={ANY_PORT}", "--lanes=2")
+    ends = ["loaded version", "its bundle is not there"]
+    wait_until(lambda: any(it in newer.log.read_text() for it in ends), "a load from the cache")
+    away.rename(bundles)
+    newer.ready()
+    assert one_answer(frontend, [newer], images // 32) == before
+
+
+@pytest.mark.parametrize("is_lost_first", [False, True])
+def test_the_second_copy_of_a_precedent_moves_with_its_bundle(nodes, images, model, is_lost_first):
+    older = on(nodes, processors.SSE)
+    nodes.run("deploy", model)
+    first, frontend = start(nodes, "older", **older), nodes.frontend()
+    before = one_answer(frontend, [first], images // 32)
+    wait_until(lambda: second_copies(nodes), "its second copy")
+    stop(first)
+    held = precedent(nodes)
+    if is_lost_first:
+        held.unlink()
+    nodes.run("deploy", model, f"--bundle-store={nodes.folder}/moved")
+    held.unlink(missing_ok=True)
+    assert one_answer(frontend, [start(nodes, "newer")], images // 32) == before
+
+
+def test_a_bundle_store_that_is_moved_whole_keeps_the_known_answers(nodes, images, model):
+    on(nodes, processors.SSE)
+    nodes.run("deploy", model, "--compute-as=sse")
+    first, frontend = start(nodes, "newer"), nodes.frontend()
+    before = one_answer(frontend, [first], images // 32)
+    moved = (nodes.folder / "store/bundles").rename(nodes.folder / "moved")
+    said = nodes.run("deploy", model, f"--bundle-store={moved}").stderr
+    stop(first)
+    assert one_answer(frontend, [start(nodes, "newer")], images // 32) == before
+    assert "are lost" not in said
+
+
 @open_bug("a version is tied to its libraries even if no server has them any more")
 def test_a_fleet_that_restarts_with_another_runtime_serves_again(nodes, model):
     nodes.run("deploy", model)

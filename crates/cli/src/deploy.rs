@@ -47,7 +47,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         return Ok(());
     }
     let (bundle, mut notes) = opened?;
-    let found = answers::find(&args.deploy.address(), &bundle)?;
+    let named = args.deploy.bundle_store()?;
+    let found = answers::find(&args.deploy.address(), named.as_deref(), &bundle)?;
     let (bundle, took) = match &found.stored {
         Some(stored) if found.is_kept => {
             args.answers.check_kept(stored)?;

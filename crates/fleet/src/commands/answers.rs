@@ -183,7 +183,8 @@ pub struct Found {
     pub servers: Vec<String>,
 }
 
-pub fn find(address: &Address, bundle: &Bundle) -> Result<Found> {
+/// The bundle store may have been moved whole to the `named` one.
+pub fn find(address: &Address, named: Option<&str>, bundle: &Bundle) -> Result<Found> {
     block_on(async {
         let (store, manifest) = (address.open()?, bundle.manifest());
         let (models, nodes) = (Model::list(&*store).await?, Report::list(&*store).await?);
@@ -194,7 +195,11 @@ pub fn find(address: &Address, bundle: &Bundle) -> Result<Found> {
             && digest == bundle.digest_hex()
         {
             let place = bundles::location(stored_in.as_deref(), address)?;
-            match fetch_answers(&place, bundle, answers).await {
+            let mut fetched = fetch_answers(&place, bundle, answers).await;
+            if let Some(named) = named.filter(|it| fetched.is_err() && *it != place) {
+                fetched = fetch_answers(named, bundle, answers).await.or(fetched);
+            }
+            match fetched {
                 Ok(answers) => stored = Some(bundle.clone().with_answers(answers)),
                 Err(error) => eprintln!(
                     "warning: its known answers are lost, and new ones may change its scores: {error:#}"

@@ -15,7 +15,7 @@ use crate::bundles::BundleStore;
 use crate::files::create_dir_durably;
 use crate::hints::complete;
 use crate::records::{
-    Defaults, LedgerError, Model, Reconciler, Report, Settings, Transaction, Version,
+    Defaults, LedgerError, Model, Reconciler, Report, Settings, Transaction, Version, precedents,
 };
 use crate::status::warnings;
 use crate::store::{Address, Store, StoreArgs, full_location};
@@ -54,6 +54,10 @@ impl Args {
         self.store.address()
     }
 
+    pub fn bundle_store(&self) -> Result<Option<String>> {
+        self.store.bundle_store()
+    }
+
     async fn open(&self) -> Result<Arc<dyn Store>> {
         let store = self.store.address().open()?;
         catch_up_if_possible(&*store, self.store.bundle_store()?.as_deref()).await?;
@@ -71,14 +75,25 @@ impl Args {
         let is_new = async { Ok(Transaction::of(&*self.open().await?, name).await?.may_be_lost()) };
         let is_left = self.if_new && !block_on(is_new)?;
         if is_left {
-            say_left_alone(name);
+            self.leave_alone(name);
         }
         Ok(is_left)
     }
-}
 
-fn say_left_alone(model: &str) {
-    println!("{model} was deployed before, and is left as it is");
+    /// The same command may run again after a wipe of etcd, so its bundle store gets a signpost.
+    fn leave_alone(&self, model: &str) {
+        println!("{model} was deployed before, and is left as it is");
+        let pointed = block_on(async {
+            let store = self.store.address().open()?;
+            match self.bundle_store()?.filter(|_| store.fleet_name().is_some()) {
+                Some(location) => Reconciler::new(&*store, None).leave_signpost(&location).await,
+                None => Ok(()),
+            }
+        });
+        if let Err(error) = pointed {
+            eprintln!("warning: after a wipe of etcd, this could begin a new fleet: {error:#}");
+        }
+    }
 }
 
 impl Version {
@@ -105,7 +120,7 @@ pub fn run(args: Args, bundle: Bundle, took: Option<Duration>, source: &[String]
         Deployment { store, address, bundle: &bundle, bundle_store, refill, if_new }.run().await
     })?;
     let Some(model) = deployed else {
-        say_left_alone(&bundle.manifest().model);
+        args.leave_alone(&bundle.manifest().model);
         return Ok(());
     };
     let (name, version) = (&model.name, &bundle.manifest().version);
@@ -296,7 +311,7 @@ impl Deployment<'_> {
 
         let output = manifest.outputs().next().context("the model has no output")?;
         let row = output.shape.get(1..).unwrap_or_default();
-        Ok(Version {
+        let new = Version {
             digest: bundle.digest_hex().into(),
             stored_in,
             group_size: code.k,
@@ -309,7 +324,11 @@ impl Deployment<'_> {
             waives_answers: answers.is_none(),
             missed_serial: old.filter(|it| it.answers == answers).and_then(|it| it.missed_serial),
             answers,
-        })
+        };
+        if let Some(old) = old {
+            precedents::move_copy(store, address, old, &new).await?;
+        }
+        Ok(new)
     }
 }
 

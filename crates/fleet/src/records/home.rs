@@ -17,6 +17,7 @@ use super::fences::FenceList;
 use super::ledger::{Alias, Ledger, LedgerError, Recorded};
 use super::reconcile::{Reading, Reconciler};
 use super::store_key::{Signed, Signer, StoreId, StoreKey};
+use crate::files::create_dir_durably;
 
 /// The bundle store that was left may be gone.
 const TIME_TO_FORWARD: Duration = Duration::from_secs(2);
@@ -167,7 +168,11 @@ impl Reconciler<'_> {
     /// Notes in this bundle store where the ledger is, so that an empty etcd begins no new one there.
     pub async fn leave_signpost(&self, location: &str) -> Result<()> {
         let now = self.read().await?.contents;
-        let Some(home) = now.ledger_location() else { return Ok(()) };
+        let Some(home) = now.ledger_location().filter(|it| *it != location) else { return Ok(()) };
+        if !location.contains("://") {
+            create_dir_durably(location.as_ref())
+                .with_context(|| format!("cannot make the bundle store `{location}`"))?;
+        }
         self.ledger_in(location, &now).point_to(home).await
     }
 
@@ -176,7 +181,7 @@ impl Reconciler<'_> {
         let now = self.read().await?.contents;
         let Some(home) = now.ledger_location() else { return Ok(()) };
         let versions = now.models.values().flat_map(|it| it.versions.values());
-        let places = versions.filter_map(|it| it.stored_in.as_deref()).chain([home]);
+        let places = versions.filter_map(|it| it.stored_in.as_deref()).filter(|it| *it != home);
         let leave = async |location| {
             let mut ledger = self.ledger_in(location, &now);
             ledger.patience = TIME_TO_FORWARD;

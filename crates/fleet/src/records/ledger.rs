@@ -80,11 +80,11 @@ pub struct Sighting {
 }
 
 /// Lies in a bundle store that has some of a fleet's bundles and not its ledger. It only ever makes a
-/// command stop, so it is not signed.
-#[derive(Default, Serialize, Deserialize)]
+/// command stop, so it is not signed. It stays if a ledger moves in, as that may be a trial's.
+#[derive(Serialize, Deserialize)]
 struct Signpost {
-    /// The bundle store that has the ledger. `None` once this one has.
-    orders_in: Option<String>,
+    /// The bundle store that has the ledger.
+    orders_in: String,
 }
 
 /// The ledger, as one reading of etcd may use it.
@@ -421,18 +421,17 @@ impl Ledger {
     pub async fn signpost(&self) -> Result<Option<String>> {
         let found =
             self.get(&self.signpost_name(), |it| Checksum::FIELD.read::<Signpost>(it)).await?;
-        Ok(found.unwrap_or_default().orders_in)
+        Ok(found.map(|it| it.orders_in))
     }
 
-    /// Notes here that the ledger is in the bundle store `home`, which may be this one.
+    /// Notes here that the ledger is in the bundle store `home`.
     pub async fn point_to(&self, home: &str) -> Result<()> {
-        let orders_in = Some(home.to_owned()).filter(|it| *it != self.location);
         match self.signpost().await {
-            Ok(old) if old == orders_in => return Ok(()),
+            Ok(Some(old)) if old == home => return Ok(()),
             Err(error) if LedgerError::is_outage(&error) => return Err(error),
             _ => {}
         }
-        let json = Checksum::FIELD.write(&Signpost { orders_in })?;
+        let json = Checksum::FIELD.write(&Signpost { orders_in: home.into() })?;
         self.call("write", async |files| files.put(&self.signpost_name(), json.into()).await).await
     }
 

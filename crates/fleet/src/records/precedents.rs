@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use tailcut_bundle::answers::Precedent;
 use tokio::time::timeout;
 
@@ -35,21 +35,30 @@ fn answers_of(version: &Version) -> String {
 
 /// The second copy of one version's. Fleets may share a bundle, so each store has its own.
 pub struct SecondCopy {
-    folder: String,
+    location: String,
+    digest: String,
     name: String,
 }
 
 impl SecondCopy {
     pub fn of(version: &Version, address: &Address, store: StoreId) -> Result<Self> {
-        let location = bundles::location(version.stored_in.as_deref(), address)?;
         Ok(Self {
-            folder: format!("{}/{}", location.trim_end_matches('/'), version.digest),
+            location: bundles::location(version.stored_in.as_deref(), address)?,
+            digest: version.digest.clone(),
             name: format!("precedent-{}-{}", answers_of(version), hex::encode(store)),
         })
     }
 
+    /// Only a place that shows the bundle can say that there is none. An empty mount point cannot.
     pub async fn read(&self) -> Result<Option<Precedent>> {
-        let file = self.call("read", async |files| files.get(&self.name).await).await?;
+        let get = async |files: SmallFiles| {
+            let file = files.get(&self.name).await?;
+            let is_sure =
+                file.is_some() || bundles::is_stored(&self.location, &self.digest).await?;
+            ensure!(is_sure, "its bundle is not there; mount that place, or deploy it again");
+            Ok(file)
+        };
+        let file = self.call("read", get).await?;
         Ok(file.and_then(|it| parse(str::from_utf8(&it.content).ok())))
     }
 
@@ -66,10 +75,28 @@ impl SecondCopy {
         verb: &str,
         call: impl AsyncFnOnce(SmallFiles) -> Result<T>,
     ) -> Result<T> {
-        let ended = timeout(PATIENCE, call(SmallFiles::open(&self.folder)?)).await;
+        let folder = format!("{}/{}", self.location.trim_end_matches('/'), self.digest);
+        let ended = timeout(PATIENCE, call(SmallFiles::open(&folder)?)).await;
         let ended = ended.unwrap_or_else(|_| Err(anyhow!("it does not answer")));
-        ended.with_context(|| format!("cannot {verb} `{}/{}`", self.folder, self.name))
+        ended.with_context(|| format!("cannot {verb} `{folder}/{}`", self.name))
     }
+}
+
+/// Sees that a version which is deployed again has its second copy in the `new` place.
+pub async fn move_copy(
+    store: &dyn Store,
+    address: &Address,
+    old: &Version,
+    new: &Version,
+) -> Result<()> {
+    let Some(id) = Contents::read(store).await?.key.map(|it| it.id()) else { return Ok(()) };
+    let mut held = parse(store.get(Section::Reports, &key(new)).await?.as_deref());
+    if held.is_none() && old.answers == new.answers && old.stored_in != new.stored_in {
+        // The old place may be gone, and this deploy be what mends that.
+        held = SecondCopy::of(old, address, id)?.read().await.ok().flatten();
+    }
+    let Some(held) = held else { return Ok(()) };
+    SecondCopy::of(new, address, id)?.write(&held).await
 }
 
 /// Gives each precedent in the store its second copy.

@@ -111,8 +111,11 @@ impl Precedents {
 }
 
 fn second_copy(context: &Context, address: &Address, version: &Version) -> Option<SecondCopy> {
-    let store = context.view.borrow().key.as_ref()?.id();
-    SecondCopy::of(version, address, store).ok()
+    let view = context.view.borrow();
+    // Its bundle may have moved since the load began.
+    let mut versions = view.models.values().flat_map(|it| it.versions.values());
+    let latest = versions.find(|it| it.digest == version.digest && it.answers == version.answers);
+    SecondCopy::of(latest.unwrap_or(version), address, view.key.as_ref()?.id()).ok()
 }
 
 /// Puts the second copy in a store that has no precedent. A version that was never loaded has neither.
