@@ -830,3 +830,10 @@ Each entry says how a bug showed, what caused it and how it was mended. [The jou
 - [6403](6403-two-releases-did-not-share-failed-inputs.md) Frontends of two releases did not share failed inputs
 - [6404](6404-a-rollback-went-by-a-disk-from-before-a-restore.md) A rollback went by a disk from before a restore
 - [6406](6406-train2017-was-taken-for-a-class.md) `train2017` was taken for a class
+- [6210](6210-a-full-server-was-wrong-for-over-four-seconds.md) A full server was wrong for over four seconds
+- [6211](6211-a-quick-load-took-more-than-was-allowed-for.md) A quick load took more memory than was allowed for
+- [6410](6410-a-deploy-that-did-nothing-left-no-signpost.md) A deploy that did nothing left no signpost
+- [6411](6411-an-empty-mount-point-passed-for-no-precedent.md) An empty mount point passed for "no precedent"
+- [6412](6412-a-moved-bundle-store-lost-its-known-answers.md) A bundle store that was moved whole lost its known answers
+- [6413](6413-a-move-left-the-precedent-behind.md) A move left the precedent's second copy behind
+- [6414](6414-a-trial-erased-the-live-signpost.md) A trial erased the live fleet's signpost
