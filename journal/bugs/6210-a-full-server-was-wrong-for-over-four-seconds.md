@@ -1,12 +1,12 @@
 # 6210. A full server was wrong for over four seconds
 
-**How it showed.** A tester filled a server's cores with 16 clients, and began a fault in every worker that showed in every query and in no probe. Wrong answers were marked `exact` for up to 8.4 s, where 4 s are promised.
+**How it showed.** An independent test of the changes for speed filled a server's cores with 16 clients, and began a fault in every worker that showed in every query and in no probe. Wrong answers were marked `exact` for up to 8.4 s, where 4 s are promised.
 
 **The cause.** The bound rests on the workers' terms, and a term needed only a probe. A query was repeated only by the check that runs in idle time. That waits up to 6 s for a core, and the next is due up to 3 s after it ends. One core always had this hole. [Journal 6201](../6201-idle-time-was-not-free.md) opened it on more, by stopping such work while the cores are full.
 
 **The fix.** A worker also repeats a query before each term, at the usual priority. That query is the load's first or at least 10 s old, so that a worker is not held to an answer from after its fault began. Checks and loads give way to jobs as before.
 
-| The tester's script, five trials at a time | Before | After |
+| That test, five trials at a time | Before | After |
 |---|---|---|
 | Two cores | Over 4 s in 4 of 10, at most 7.0 s | In none of 10, at most 1.8 s |
 | One core | In 1 of 5, at most 4.7 s | In none of 10, at most 1.5 s |
