@@ -50,6 +50,7 @@ The race holds. The round trips' loads were 6% to 27% higher for the draft, so t
 ## Independent tests
 - One tried the changes for speed under faults, with about 360,000 recorded requests, an upgrade from 0.6 and back, 400 random networks and 2,613 odd JPEGs. It found [6210](bugs/6210-a-full-server-was-wrong-for-over-four-seconds.md). It could not judge deadlines.
 - Another tried 6002 and the fixes from 6400 on, and made five finds against the latter, which are [6410](bugs/README.md) to 6414. It also found one test that had been made easier, which is restored.
-- Their leads are untraced. Just after all servers had paused for a second, 3 of 68 queries were refused, against none before. A few direct requests got `unavailable` in an upgrade. If the file of known answers is lost, `record-answers` drops `--compute-as` in silence.
+- A third tried those fixes and 6210's, and found [6212](bugs/6212-workers-repeated-a-slow-query.md). It also checked the one test whose set-up changed afterwards.
+- Their leads are untraced. A move of a bundle store may drop a precedent's copy that it cannot read. Just after all servers had paused for a second, 3 of 68 queries were refused, against none before. A few direct requests got `unavailable` in an upgrade. If the file of known answers is lost, `record-answers` drops `--compute-as` in silence.
 
 The possible regression of [5310](5310-failed-inputs-travel-on-the-links.md) was **not reached**.

@@ -837,3 +837,4 @@ Each entry says how a bug showed, what caused it and how it was mended. [The jou
 - [6412](6412-a-moved-bundle-store-lost-its-known-answers.md) A bundle store that was moved whole lost its known answers
 - [6413](6413-a-move-left-the-precedent-behind.md) A move left the precedent's second copy behind
 - [6414](6414-a-trial-erased-the-live-signpost.md) A trial erased the live fleet's signpost
+- [6212](6212-workers-repeated-a-slow-query.md) Workers repeated a slow query, and served nothing

@@ -166,10 +166,8 @@ impl Embedded {
         // No client may choose how long a check takes.
         let is_quick = !self.bundle.graph(role).may_hang || took < 4 * self.cost;
         if role == Role::Model && is_quick && self.wants_sample.swap(false, Relaxed) {
-            self.samples
-                .lock()
-                .unwrap()
-                .add(Probe::of_query(input, &output).into(), Instant::now());
+            let sample = Probe::of_query(input, &output).into();
+            self.samples.lock().unwrap().add(sample, (took, self.cost), Instant::now());
         }
         Ok(output)
     }
