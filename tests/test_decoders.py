@@ -1,20 +1,24 @@
 """The quick ways to decode a photo give the pixels and the refusals of the plain ones."""
 
 import io
+import json
 import os
 import signal
 import struct
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from itertools import product
 from pathlib import Path
+from subprocess import PIPE
 
 import numpy as np
 import pytest
 from PIL import Image
 
 from clients import request
-from fleets import DEMO_BUNDLE, wait_until
+from fleets import DEMO_BUNDLE, TAILCUT, wait_until
 from nodes import Nodes
 from test_heif import (  # noqa: F401
     PHOTO,
@@ -55,28 +59,24 @@ def test_a_webp_of_any_size_has_pillows_pixels(fleet, size):
     assert request(fleet, PATIENT, file) == (200, request(fleet, PATIENT, pixels)[1])
 
 
-def test_a_decoders_process_serves_the_next_photo_but_not_after_a_damaged_one(fleet):
-    [pid], file = fleet.pids("frontends"), webp((640, 480))
-
-    def decoders() -> list[int]:
-        assert request(fleet, PATIENT, file)[0] == 200
-        return list(children(pid))
-
-    wait_until(lambda: decoders() == decoders() != [], "one process for two photos")
-    before, half = decoders(), len(file) // 2
-    status, refusal = request(fleet, PATIENT, file[:half] + bytes(900) + file[half + 900 :])
-    assert status == 400 and "damaged" in refusal["error"]
-    assert not {*before} & {*decoders()}
-    wait_until(lambda: not children(pid), "the idle process to end")
+def test_no_decoders_process_outlives_its_photo(fleet):
+    for _ in range(3):
+        assert request(fleet, PATIENT, webp((640, 480)))[0] == 200
+        assert not children(*fleet.pids("frontends"))
 
 
-def test_a_decoders_process_that_is_kept_can_open_no_file(fleet):
-    def limits() -> str | None:
-        request(fleet, PATIENT, webp((640, 480)))
-        for child in children(*fleet.pids("frontends")):
-            return Path(f"/proc/{child}/limits").read_text()
-
-    lines = {it[:25].strip(): it[25:].split() for it in wait_until(limits, "one").splitlines()}
+def test_a_decoders_process_can_open_no_file_and_takes_no_second_photo():
+    spec = json.loads((DEMO_BUNDLE / "manifest.json").read_text())["input"]
+    parts = [json.dumps([spec]).encode(), webp((640, 480))]
+    asked = b"".join(struct.pack("<Q", len(it)) + it for it in parts)
+    with subprocess.Popen([TAILCUT, "decode-heif"], stdin=PIPE, stdout=PIPE, bufsize=0) as decoder:
+        with suppress(BrokenPipeError):
+            decoder.stdin.write(2 * asked)
+        decoder.stdin.close()
+        assert len(decoder.stdout.readall()) == 1 + 28 * 28
+        # A process keeps its limits until it has been waited for.
+        limits = Path(f"/proc/{decoder.pid}/limits").read_text()
+    lines = {it[:25].strip(): it[25:].split() for it in limits.splitlines()}
     assert lines["Max open files"][:2] == ["0", "0"]
     assert "unlimited" not in lines["Max cpu time"] + lines["Max data size"]
 

@@ -113,6 +113,10 @@ fn print_completions(shell: clap_complete::Shell) -> anyhow::Result<()> {
 }
 
 fn parse() -> anyhow::Result<Command> {
+    // This runs for each photo, and making the parser would take much of a small one's time.
+    if std::env::args_os().skip(1).eq(["decode-heif"]) {
+        return Ok(Command::DecodeHeif);
+    }
     let parser = settings::with_environment(lab::set_apart(Command::command()));
     let arguments = settings::arguments(&parser)?;
     let matches =

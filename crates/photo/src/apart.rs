@@ -1,11 +1,9 @@
 //! Decodes a photo in a child process, which the kernel holds to the memory and the time that the
 //! header asked for. A crash there costs one photo, and a very large one's memory is not ours.
 //!
-//! Starting one costs as much as a small photo does. So after a small WebP its thread keeps it a
-//! little while for the next. A frontend's threads each serve one tenant. A HEIC or an AVIF always
-//! gets a new one, since its pixels can depend on what the memory held before (journal 3960).
+//! Each process gets one photo, so that a file which takes it over can neither see nor spoil another
+//! (journal 7400). A HEIC's pixels can also depend on what the memory held before.
 
-use std::cell::Cell;
 use std::io::{self, Read, Write};
 use std::os::unix::process::ExitStatusExt;
 use std::process::{Child, Command, ExitStatus, Stdio};
@@ -17,10 +15,9 @@ use anyhow::Context;
 use bytes::Bytes;
 use rustix::pipe::fcntl_setpipe_size;
 use rustix::process::{Resource, Rlimit, Signal, set_parent_process_death_signal, setrlimit};
-use rustix::time::{ClockId, clock_gettime};
 use tailcut_bundle::manifest::InputSpec;
 
-use super::{MOST_THREADS, Photo, PhotoError, damaged, heif};
+use super::{Photo, PhotoError, damaged, heif};
 
 /// It comes before the child's rows. No message begins so.
 const HAS_ROWS: u8 = 0;
@@ -33,6 +30,8 @@ const IS_BEYOND_LIBRARY: i32 = 7;
 const IS_MISREAD: i32 = 8;
 /// Threads' stacks count against the child's limit, though little of them is used.
 const UNTOUCHED_BYTES: u64 = 256 << 20;
+/// Even the smallest photo's decoder may have this much.
+const LEAST_BYTES: usize = 64 << 20;
 const PIPE_BYTES: usize = 256 << 10;
 const STACK_BYTES: usize = 8 << 20;
 /// How many times its forecast it may take.
@@ -40,23 +39,11 @@ const SLOWEST: u32 = 20;
 /// How many times its limit on CPU it may take by the clock, since it may hang without using any.
 const PATIENCE: u32 = 4;
 
-/// A process is kept only after photos that need no more memory and time than this.
-const LIGHT: (usize, Duration) = (32 << 20, Duration::from_millis(200));
-/// It gets none after this age, so that little can leak, and its CPU time soon shows as its parent's.
-const LIFE: Duration = Duration::from_secs(2);
-
-thread_local! {
-    static KEPT: Cell<Option<Process>> = const { Cell::new(None) };
-}
-
-struct Process {
-    child: Child,
-    started: Instant,
-}
+struct Process(Child);
 
 impl Drop for Process {
     fn drop(&mut self) {
-        _ = self.child.kill().and_then(|()| self.child.wait());
+        _ = self.0.kill().and_then(|()| self.0.wait());
     }
 }
 
@@ -67,27 +54,20 @@ type Failure = Option<(ExitStatus, String)>;
 pub fn decode(photos: &[Photo]) -> Result<Vec<Bytes>, PhotoError> {
     let most_time = PATIENCE * photos.iter().map(most_cpu).max().unwrap_or_default();
     let most_time = photos[0].deadline.map_or(most_time, |it| most_time.min(it - Instant::now()));
-    let is_light = |it: &Photo| it.pixels_memory() <= LIGHT.0 && it.decoding_time() <= LIGHT.1;
-    let is_idle = photos[0].takes_idle_cores;
-    let may_keep = !is_idle && !photos[0].is_heif() && photos.iter().all(is_light);
-    let run = |kept: Option<Process>| {
-        let mut process = kept.map_or_else(Process::start, Ok)?;
-        if is_idle {
-            enter_idle_class(&process.child);
+    let run = || {
+        let process = Process::start()?;
+        if photos[0].takes_idle_cores {
+            enter_idle_class(&process.0);
         }
-        let outcome = process.converse(photos, most_time)?;
-        KEPT.set(Some(process).filter(|_| may_keep && outcome.is_ok()));
-        Ok(outcome)
+        process.converse(photos, most_time)
     };
-    let kept = KEPT.take().filter(|it| may_keep && it.started.elapsed() < LIFE);
-    let kept = kept.and_then(|mut it| matches!(it.child.try_wait(), Ok(None)).then_some(it));
-    let mut outcome = run(kept).map_err(PhotoError::NoProcess)?;
+    let mut outcome = run().map_err(PhotoError::NoProcess)?;
     let ended_by = |status: ExitStatus, signal: Signal| status.signal() == Some(signal.as_raw());
     // A terminal or systemd signals all of a frontend's processes, and it still owes an answer.
     if let Err(Some((status, _))) = outcome
         && (ended_by(status, Signal::TERM) || ended_by(status, Signal::INT))
     {
-        outcome = run(None).map_err(PhotoError::NoProcess)?;
+        outcome = run().map_err(PhotoError::NoProcess)?;
     }
     outcome.map_err(|failure| match failure {
         None => PhotoError::DecoderHung(most_time),
@@ -121,16 +101,16 @@ impl Process {
         // Each time that a pipe fills, both of its ends must wait for a core again.
         _ = child.stdin.as_ref().map(|it| fcntl_setpipe_size(it, PIPE_BYTES));
         _ = child.stdout.as_ref().map(|it| fcntl_setpipe_size(it, PIPE_BYTES));
-        Ok(Self { child, started: Instant::now() })
+        Ok(Self(child))
     }
 
     /// Gives it the models' inputs and the file, each after its length, and waits for what it says.
     fn converse(
-        &mut self,
+        mut self,
         photos: &[Photo],
         most_time: Duration,
     ) -> io::Result<Result<Vec<Bytes>, Failure>> {
-        let child = &mut self.child;
+        let child = &mut self.0;
         let specs = serde_json::to_vec(&Vec::from_iter(photos.iter().map(|photo| photo.spec)))?;
         let lengths = photos.iter().map(|photo| photo.spec.size().values());
         let length = 1 + lengths.clone().sum::<usize>();
@@ -159,7 +139,6 @@ impl Process {
             read.map(|_| watcher.join().expect("it does not panic"))
         })?;
         if has_rows(&said) {
-            (child.stdin, child.stdout) = (Some(stdin), Some(stdout));
             let mut rows = Bytes::from(said).split_off(1);
             return Ok(Ok(lengths.map(|it| rows.split_to(it)).collect()));
         }
@@ -192,7 +171,7 @@ fn fix_stack_size() {
     }
 }
 
-/// The hidden command that [`decode`] runs. It reads files from stdin, and writes their rows to stdout.
+/// The hidden command that [`decode`] runs. It reads a file from stdin, and writes its rows to stdout.
 pub fn run_decoder() -> anyhow::Result<()> {
     set_parent_process_death_signal(Some(Signal::KILL))?;
     fix_stack_size();
@@ -204,46 +183,36 @@ pub fn run_decoder() -> anyhow::Result<()> {
         part.resize(u64::from_le_bytes(length) as usize, 0);
         io::stdin().read_exact(&mut part).map(|()| part)
     };
-    let mut hard_limit = None;
-    while let Ok(specs) = read() {
-        let (specs, file): (Vec<InputSpec>, _) = (serde_json::from_slice(&specs)?, read()?);
-        let photos = specs.iter().map(|spec| Photo::open(&file, spec));
-        let photos = photos.collect::<Result<Vec<_>, _>>()?;
-        let photo =
-            photos.iter().max_by_key(|it| it.decoding_memory()).context("there is no model")?;
-        // No file can be opened once the limits are set.
-        let heif = photo.is_heif().then(|| heif::Decoder::load(&file, photo.spec.heif_colours));
-        let heif = heif.transpose().unwrap_or_else(|it| fail(it));
-        let used = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime))?;
-        let seconds = (used + most_cpu(photo)).as_secs();
-        let maximum = match hard_limit {
-            Some(limit) => limit,
-            None => *hard_limit.insert(confine(photo, seconds)?),
-        };
-        // The hard limit on time sends a SIGKILL, which could be anybody's.
-        _ = setrlimit(Resource::Cpu, Rlimit { current: Some(seconds), maximum: Some(maximum) });
-        let rows = match heif {
-            Some(decoder) => decoder.rows(&specs),
-            None => Photo::decode_here(&photos),
-        };
-        let said = [vec![HAS_ROWS], rows.unwrap_or_else(|it| fail(it)).concat()].concat();
-        io::stdout().write_all(&said).and_then(|()| io::stdout().flush())?;
-    }
-    Ok(())
+    let (specs, file): (Vec<InputSpec>, _) = (serde_json::from_slice(&read()?)?, read()?);
+    let photos = specs.iter().map(|spec| Photo::open(&file, spec));
+    let photos = photos.collect::<Result<Vec<_>, _>>()?;
+    let photo = photos.iter().max_by_key(|it| it.decoding_memory()).context("there is no model")?;
+    // No file can be opened once the limits are set.
+    let heif = photo.is_heif().then(|| heif::Decoder::load(&file, photo.spec.heif_colours));
+    let heif = heif.transpose().unwrap_or_else(|it| fail(it));
+    confine(photo)?;
+    let rows = match heif {
+        Some(decoder) => decoder.rows(&specs),
+        None => Photo::decode_here(&photos),
+    };
+    let said = [vec![HAS_ROWS], rows.unwrap_or_else(|it| fail(it)).concat()].concat();
+    Ok(io::stdout().write_all(&said).and_then(|()| io::stdout().flush())?)
 }
 
-/// Sets the limits for this photo and any light ones after it. It gives the most CPU time that all may take.
-fn confine(first: &Photo, seconds: u64) -> anyhow::Result<u64> {
+fn confine(photo: &Photo) -> anyhow::Result<()> {
     // Our allocator has reserved much more than it uses.
     let status = fs::read_to_string("/proc/self/status")?;
     let kib = status.split_once("VmData:").and_then(|it| it.1.split_whitespace().next());
     let reserved = kib.unwrap_or_default().parse::<u64>()? << 10;
-    let bytes = reserved + first.decoding_memory().max(2 * LIGHT.0) as u64 + UNTOUCHED_BYTES;
+    let bytes = reserved + photo.decoding_memory().max(LEAST_BYTES) as u64 + UNTOUCHED_BYTES;
     for (resource, most) in [(Resource::Data, bytes), (Resource::Nofile, 0), (Resource::Core, 0)] {
         // It fails only where the limit is lower already.
         _ = setrlimit(resource, Rlimit { current: Some(most), maximum: Some(most) });
     }
-    Ok(seconds + (MOST_THREADS as u32 * LIFE + SLOWEST * LIGHT.1).as_secs() + 1)
+    // The hard limit on time sends a SIGKILL, which could be anybody's.
+    let seconds = most_cpu(photo).as_secs();
+    _ = setrlimit(Resource::Cpu, Rlimit { current: Some(seconds), maximum: Some(seconds + 1) });
+    Ok(())
 }
 
 fn fail(error: PhotoError) -> ! {

@@ -9,6 +9,8 @@ use crate::{MOST_THREADS, Photo, fit, heif};
 
 /// What it takes to start a process and load libheif.
 const PROCESS_TIME: Duration = Duration::from_millis(11);
+/// Without libheif.
+const BARE_PROCESS_TIME: Duration = Duration::from_millis(3);
 const PROCESS_BYTES: usize = 32 << 20;
 
 impl Photo<'_> {
@@ -43,10 +45,10 @@ impl Photo<'_> {
         let nanos =
             byte * length.unwrap_or(self.file.len()) as f64 + pixel * self.header.pixels() as f64;
         Duration::from_nanos(nanos as u64)
-            + if self.is_decoded_apart() && !self.suits_libwebp() {
-                PROCESS_TIME
-            } else {
-                Duration::ZERO
+            + match self.is_decoded_apart() {
+                true if self.suits_libwebp() => BARE_PROCESS_TIME,
+                true => PROCESS_TIME,
+                false => Duration::ZERO,
             }
     }
 
