@@ -1,12 +1,14 @@
-"""A client that has not been told its model's deadline makes none up."""
+"""A client that has not been told its model's deadline makes none up, and one states no more than it has."""
 
 import asyncio
+import re
 from urllib.parse import unquote
 
 import numpy as np
 import pytest
 
-from tailcut.client import AsyncClient, Refused
+from tailcut.client import AsyncClient, Refused, messages
+from tailcut.client.photos import Upload
 
 
 @pytest.mark.parametrize(("options", "is_stated"), [({}, False), ({"deadline": 30}, True)])
@@ -14,7 +16,7 @@ def test_a_call_states_no_deadline_until_one_is_known(monkeypatch, options, is_s
     sent = []
 
     async def nobody_answers(self, request, give_up_at):
-        sent.append(unquote(request.encode(1)))
+        sent.append(unquote(b"".join(request.encode(give_up_at))))
         raise TimeoutError
 
     async def call():
@@ -31,3 +33,26 @@ def test_a_call_states_no_deadline_until_one_is_known(monkeypatch, options, is_s
     monkeypatch.setattr("tailcut.client.proxy.Proxy.open", no_proxy)
     asyncio.run(call())
     assert ["timeout" in it for it in sent if it.startswith("POST")] == [is_stated] * 2
+
+
+@pytest.mark.parametrize("kind", ["album", "batch"])
+def test_a_requests_timeout_leaves_out_the_time_that_it_took_to_encode(monkeypatch, kind):
+    """The clock moves only as bytes are hashed, by a second for each MiB."""
+    hashed, sha256 = [], messages.hashlib.sha256
+
+    class Slow:
+        def __init__(self, data=b""):
+            self.digest = sha256().digest
+            self.update(data)
+
+        def update(self, data):
+            hashed.append(len(data) / 2**20)
+
+    monkeypatch.setattr(messages.hashlib, "sha256", Slow)
+    monkeypatch.setattr(messages, "monotonic", lambda: sum(hashed))
+    files = [bytes(1 << 20)] * 8
+    request = Upload("/classify", None, {}, files, True)
+    if kind == "batch":
+        request = messages.Request("/infer", None, {"parameters": {}}, b"".join(files))
+    timeout = re.search(rb'timeout(?:=|": )(\d+)', b"".join(request.encode(20)))[1]
+    assert sum(hashed) + int(timeout) / 1e6 == pytest.approx(20, abs=0.1)

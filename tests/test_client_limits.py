@@ -35,8 +35,9 @@ def test_only_the_frontends_limit_the_size_of_a_body(nodes):
 
 
 def test_a_body_that_is_damaged_on_its_way_is_refused(fleet, images, monkeypatch):
-    def flipping(self, request: bytes, exchange=Connection.exchange):
-        return exchange(self, request[:-1] + bytes([request[-1] ^ 1]))
+    def flipping(self, parts: list[bytes], exchange=Connection.exchange):
+        *first, last = parts
+        return exchange(self, [*first, last[:-1] + bytes([last[-1] ^ 1])])
 
     monkeypatch.setattr(Connection, "exchange", flipping)
     with Client(fleet.http, "fashion", deadline=30) as client:

@@ -271,7 +271,7 @@ class AsyncClient:
     async def _ask(self, request: Request | Upload | Inquiry, give_up_at: float) -> Response:
         async with asyncio.timeout(time_left(give_up_at)):
             return await self._proxy.connections.exchange(
-                lambda: request.encode(give_up_at - monotonic()),
+                lambda: request.encode(give_up_at),
                 request.parameters.get("priority") == "background",
             )
 

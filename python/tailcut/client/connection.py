@@ -9,6 +9,9 @@ import httptools
 
 from .owner import Owner
 
+MOST_JOINED = 256 << 10
+"""A larger request leaves in parts, so that no copying comes between its `timeout` and its start."""
+
 
 @dataclass
 class Response:
@@ -32,11 +35,14 @@ class Connection(asyncio.Protocol):
     def is_open(self) -> bool:
         return not self._transport.is_closing()
 
-    def exchange(self, request: bytes) -> asyncio.Future[Response]:
+    def exchange(self, parts: list[bytes]) -> asyncio.Future[Response]:
         # A call that began before a fork may get here after it.
         self._owner.check()
         self._waiter = asyncio.get_running_loop().create_future()
-        self._transport.write(request)
+        if sum(map(len, parts)) <= MOST_JOINED:
+            parts = [b"".join(parts)]
+        for part in parts:
+            self._transport.write(part)
         return self._waiter
 
     def is_waiting_for(self, response: asyncio.Future[Response]) -> bool:

@@ -5,6 +5,8 @@ import hashlib
 import json
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
+from time import monotonic
+from timeit import repeat
 from typing import Any, ClassVar, TypeVar
 from urllib.parse import quote
 
@@ -15,6 +17,7 @@ from .outcomes import Answer, BadRequest, Failure, Refused
 
 DATATYPES = {np.dtype("u1"): "UINT8", np.dtype("<f4"): "FP32"}
 JSON_LENGTH = "inference-header-content-length"
+SAMPLE_BYTES = 16 << 10
 
 REFUSALS = ("overloaded", "unavailable", "deadline", "quarantined")
 
@@ -69,11 +72,22 @@ class Request:
         parameters: dict[str, Any] = self.description["parameters"]
         return parameters
 
-    def encode(self, seconds_left: float) -> bytes:
+    def encode(self, give_up_at: float) -> list[bytes]:
+        # The digest covers the `timeout`, so that must allow for the hashing that follows it.
         if self.has_deadline:
-            self.parameters["timeout"] = microseconds(seconds_left)
+            self.parameters["timeout"] = microseconds_until(give_up_at - _hashing_s(self.tensor))
         text = json.dumps(self.description, default=np.generic.item).encode()
-        return post(self.path, self.token, [text, self.tensor], f"{JSON_LENGTH}: {len(text)}\r\n")
+        body = [text, self.tensor]
+        return post(self.path, self.token, body, f"{digest_of(body)}{JSON_LENGTH}: {len(text)}\r\n")
+
+
+def _hashing_s(data: bytes) -> float:
+    """How long it will take, judged by a few samples. It is nothing for a small batch."""
+    if len(data) < 32 * SAMPLE_BYTES:
+        return 0
+    sample = memoryview(data)[:SAMPLE_BYTES]
+    times = repeat(lambda: hashlib.sha256(sample), timer=monotonic, number=1, repeat=3)
+    return min(times) * len(data) / len(sample)
 
 
 def check_parameters(parameters: dict[str, Any]) -> None:
@@ -86,20 +100,24 @@ def model_path(model: str, version: str | None) -> str:
     return path if version is None else f"{path}/versions/{quote(str(version), safe='')}"
 
 
-def microseconds(seconds: float) -> int:
-    return max(1, int(seconds * 1e6))
+def microseconds_until(give_up_at: float) -> int:
+    return max(1, int((give_up_at - monotonic()) * 1e6))
 
 
-def post(path: str, token: str | None, body: Sequence[bytes], headers: str = "") -> bytes:
-    """A request whose body is these parts, with a digest to catch damage on its way."""
+def digest_of(body: Sequence[bytes]) -> str:
+    """A header that catches damage to these parts on their way."""
     digest = hashlib.sha256()
     for part in body:
         digest.update(part)
+    return f"content-digest: sha-256=:{base64.b64encode(digest.digest()).decode()}:\r\n"
+
+
+def post(path: str, token: str | None, body: Sequence[bytes], headers: str) -> list[bytes]:
+    """A request's head, and the parts of its body."""
     if token:
         headers += f"authorization: Bearer {token}\r\n"
-    headers += f"content-digest: sha-256=:{base64.b64encode(digest.digest()).decode()}:\r\n"
     headers += f"content-length: {sum(map(len, body))}\r\n"
-    return b"".join([f"POST {path} HTTP/1.1\r\nhost: tailcut\r\n{headers}\r\n".encode(), *body])
+    return [f"POST {path} HTTP/1.1\r\nhost: tailcut\r\n{headers}\r\n".encode(), *body]
 
 
 @dataclass
@@ -110,9 +128,9 @@ class Inquiry:
     token: str | None
     parameters: ClassVar[dict[str, Any]] = {}
 
-    def encode(self, _seconds_left: float) -> bytes:
+    def encode(self, _give_up_at: float) -> list[bytes]:
         headers = f"authorization: Bearer {self.token}\r\n" if self.token else ""
-        return f"GET {self.path} HTTP/1.1\r\nhost: tailcut\r\n{headers}\r\n".encode()
+        return [f"GET {self.path} HTTP/1.1\r\nhost: tailcut\r\n{headers}\r\n".encode()]
 
 
 def decode(response: Response, read: Callable[[Response, str], A]) -> A:

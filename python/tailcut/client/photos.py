@@ -15,7 +15,7 @@ from urllib.parse import urlencode
 import numpy as np
 
 from .connection import Response
-from .messages import failure, microseconds, post
+from .messages import digest_of, failure, microseconds_until, post
 from .outcomes import Album, BadRequest, Classified, Embedded, Failure, Results
 from .shrinking import ORIENTATION, Advice, upright
 
@@ -116,20 +116,23 @@ class Upload:
     has_deadline: bool
     """If not, each model has its own."""
 
-    def encode(self, seconds_left: float) -> bytes:
-        given = self.parameters | {
-            "timeout": microseconds(seconds_left) if self.has_deadline else None
-        }
+    def encode(self, give_up_at: float) -> list[bytes]:
+        body, headers = (self.files, "") if len(self.files) == 1 else _form(self.files)
+        headers += digest_of(body)
+        # This comes last, since the proxy counts from the request's first byte.
+        timeout = microseconds_until(give_up_at) if self.has_deadline else None
+        given = self.parameters | {"timeout": timeout}
         query = urlencode({name: value for name, value in given.items() if value is not None})
-        if len(self.files) == 1:
-            return post(f"{self.path}?{query}", self.token, self.files)
-        boundary = secrets.token_hex(16)
-        head = (
-            f'--{boundary}\r\ncontent-disposition: form-data; name="file"; filename="photo"\r\n\r\n'
-        )
-        form = [part for file in self.files for part in (head.encode(), file, b"\r\n")]
-        kind = f"content-type: multipart/form-data; boundary={boundary}\r\n"
-        return post(f"{self.path}?{query}", self.token, [*form, f"--{boundary}--".encode()], kind)
+        return post(f"{self.path}?{query}", self.token, body, headers)
+
+
+def _form(files: list[bytes]) -> tuple[list[bytes], str]:
+    """Its parts, and the header that describes them."""
+    boundary = secrets.token_hex(16)
+    head = f'--{boundary}\r\ncontent-disposition: form-data; name="file"; filename="photo"\r\n\r\n'
+    parts = [part for file in files for part in (head.encode(), file, b"\r\n")]
+    kind = f"content-type: multipart/form-data; boundary={boundary}\r\n"
+    return [*parts, f"--{boundary}--".encode()], kind
 
 
 def outcome(response: Response, frontend: str) -> Classified | Embedded | Results | Failure:

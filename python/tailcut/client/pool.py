@@ -26,12 +26,12 @@ class Pool:
         # Each holds a turn until its response has come, even if its caller has given up.
         self._busy: set[Connection] = set()
 
-    async def exchange(self, encode: Callable[[], bytes], is_background: bool) -> Response:
+    async def exchange(self, encode: Callable[[], list[bytes]], is_background: bool) -> Response:
         """Background calls leave half of the turns to the others."""
         async with self._background if is_background else nullcontext():
             return await self._exchange(encode, is_background)
 
-    async def _exchange(self, encode: Callable[[], bytes], is_background: bool) -> Response:
+    async def _exchange(self, encode: Callable[[], list[bytes]], is_background: bool) -> Response:
         """The request is encoded once it has a connection, since it says how much time is left."""
         await self._turns.acquire()
         try:
