@@ -7,6 +7,7 @@ import signal
 import socket
 import time
 import tomllib
+from contextlib import suppress
 from types import SimpleNamespace
 from xml.etree import ElementTree
 
@@ -21,7 +22,6 @@ from tritonclient.utils import InferenceServerException
 
 from clients import INFER, json_request, request
 from fleets import DEMO_BUNDLE, PATIENCE_S, TAILCUT, Oracle, frozen, running_fleet, wait_until
-from open_bugs import final_check, open_bug
 
 QUICK = ["--queries=2000", "--set=duration_s=5", "--set=warmup_s=1"]
 
@@ -118,16 +118,67 @@ def test_a_watch_answers_a_client_that_has_stopped_sending(tapped):
             assert client.recv(1000).startswith(b"HTTP/1.1 200")
 
 
-@open_bug("hyper sends only the trailers that a message declares")
 def test_a_watch_passes_on_a_trailer_that_was_not_declared(tapped):
     _, address, server = tapped
+    rest = b"Transfer-Encoding: chunked\r\n\r\n1\r\na\r\n0\r\nsum: 97\r\n\r\n"
+    asked, said = b"POST /v2/models/m/infer HTTP/1.1\r\n" + rest, b"HTTP/1.1 200 OK\r\n" + rest
     with socket.create_connection(address, PATIENCE_S) as client:
-        head = b"POST /v2 HTTP/1.1\r\nhost: models\r\ntransfer-encoding: chunked\r\n\r\n"
-        client.sendall(head + b"1\r\na\r\n0\r\nsum: 97\r\n\r\n")
-        with server.accept()[0] as served, served.makefile("rb") as lines:
-            head, body = (list(iter(lines.readline, b"\r\n")) for _ in range(2))
-    assert b"a\r\n" in body
-    final_check(b"sum: 97\r\n" in body, body)
+        client.sendall(asked)
+        with server.accept()[0] as served:
+            served.settimeout(PATIENCE_S)
+            assert served.makefile("rb").read(len(asked)) == asked
+            served.sendall(said)
+        assert client.makefile("rb").read() == said
+
+
+@pytest.mark.parametrize("piece", [1, 7, 10_000])
+def test_a_watch_gives_each_inference_its_own_status(tapped, nodes, piece):
+    _, address, server = tapped
+    infer, length = b"POST /v2/models/m/infer?a=b HTTP/1.1\r\n", b"content-length: 2\r\n\r\n"
+    chunks = b"transfer-encoding: chunked\r\n\r\n2;a=b\r\n{}\r\n0\r\nsum: 1\r\n\r\n"
+    exchanges = [
+        (infer + length + b"{}", b"HTTP/1.1 100 Go\r\n\r\nHTTP/1.1 201 A\r\n" + chunks),
+        (b"HEAD /v2 HTTP/1.1\r\n\r\n", b"HTTP/1.1 404 B\r\n" + length),
+        (infer + chunks, b"HTTP/1.1 204 C\r\n\r\n"),
+        (infer + b"\r\n", b"HTTP/1.1 429 D\r\n" + length + b"{}"),
+        (infer + b"\r\n", b"HTTP/1.0 503 E\r\n\r\nall the rest"),
+        (infer + b"\r\n", b""),
+    ]
+    asked, said = (b"".join(it) for it in zip(*exchanges, strict=True))
+
+    def send(sender: socket.socket, message: bytes):
+        sender.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        for at in range(0, len(message), piece):
+            sender.sendall(message[at : at + piece])
+
+    with socket.create_connection(address, PATIENCE_S) as client:
+        send(client, asked)
+        with server.accept()[0] as served:
+            served.settimeout(PATIENCE_S)
+            assert served.makefile("rb").read(len(asked)) == asked
+            send(served, said)
+        assert client.makefile("rb").read() == said
+    log = nodes.folder / "out/requests.jsonl"
+    wait_until(lambda: log.read_text().count("\n") == 5, "the log to be written")
+    statuses = [json.loads(line)["status"] for line in log.read_text().splitlines()]
+    assert statuses == [201, 204, 429, 503, 502]
+
+
+@pytest.mark.parametrize("greeting", [b"", b"\0\0\0\4\0\0\0\0\0"], ids=["mute", "settings"])
+@pytest.mark.parametrize("is_grpc", [False, True])
+def test_a_watch_hangs_up_on_a_client_that_had_asked_nothing(tapped, is_grpc, greeting):
+    _, address, server = tapped
+    caller = H2Connection()
+    caller.initiate_connection()
+    with socket.create_connection(address, PATIENCE_S) as client:
+        client.sendall(caller.data_to_send() if is_grpc else b"")
+        with server.accept()[0] as served:
+            served.sendall(greeting)
+        heard, go_away = b"", b"\0\0\x08\x07"
+        with suppress(ConnectionError):
+            while go_away not in heard and (data := client.recv(1000)):
+                heard += data
+        assert go_away in heard or client.recv(1) == b""
 
 
 def test_a_watch_passes_on_any_number_of_streams_with_their_authority(tapped):

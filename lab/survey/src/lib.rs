@@ -6,8 +6,11 @@
 mod command;
 mod fit;
 mod forecast;
+mod http1;
+mod http2;
 mod log;
 mod picture;
+mod recording;
 mod report;
 mod tap;
 mod upstream;

@@ -7,30 +7,23 @@ use std::path::Path;
 use std::str::FromStr;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Sender};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
-use bytes::Bytes;
-use http_body_util::{BodyExt, Collected, Either};
-use hyper::body::Incoming;
+use hyper::StatusCode;
 use hyper::http::uri::Authority;
-use hyper::service::service_fn;
-use hyper::{HeaderMap, Request, Response, StatusCode};
-use hyper_util::rt::{TokioExecutor, TokioIo};
-use hyper_util::server::conn::auto;
 use serde_json::json;
 use signal_hook::consts::{SIGINT, SIGTERM};
-use tailcut_transport::PlainAuthority;
+use tokio::io::AsyncReadExt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::Notify;
 
-use crate::upstream::{Failure, Upstream, dial, reopen};
+use crate::recording::Recorder;
+use crate::upstream::{dial, hung_up, reopen};
+use crate::{http1, http2};
 
-/// What nginx logs when the client went away first.
-const CLIENT_GONE: u16 = 499;
-
-type Body = Either<Incoming, Collected<Bytes>>;
+const HTTP2_START: &[u8; 4] = b"PRI ";
 
 #[derive(Clone, Debug)]
 pub struct Route {
@@ -81,8 +74,8 @@ async fn relay(routes: &[Route], lines: Sender<String>) -> Result<()> {
             .await
             .with_context(|| format!("cannot listen on {listen}"))?;
         let address = *addresses.push_mut(listener.local_addr()?);
-        let tap = Tap { server: server.clone(), lines: lines.clone() };
-        tokio::spawn(tap.accept(listener, address));
+        let log = Recorder { server: server.clone(), lines: lines.clone() };
+        tokio::spawn(accept(log, listener, address));
     }
     println!("{}", json!({ "listening": addresses }));
     eprintln!(
@@ -94,122 +87,47 @@ async fn relay(routes: &[Route], lines: Sender<String>) -> Result<()> {
     }
 }
 
-#[derive(Clone)]
-struct Tap {
-    server: Authority,
-    lines: Sender<String>,
-}
-
-impl Tap {
-    async fn accept(self, mut listener: TcpListener, address: SocketAddr) {
-        let mut is_dead = Arc::new(Notify::new());
-        loop {
-            tokio::select! {
-                accepted = listener.accept() => match accepted {
-                    Ok((socket, _)) => _ = tokio::spawn(self.clone().serve(socket, is_dead.clone())),
-                    // Most likely we are out of descriptors, and retrying at once would only spin.
-                    Err(_) => tokio::time::sleep(Duration::from_millis(50)).await,
-                },
-                () = is_dead.notified() => {
-                    drop(listener);
-                    (listener, is_dead) = (reopen(address, &self.server).await, Arc::default());
-                }
+async fn accept(log: Recorder, mut listener: TcpListener, address: SocketAddr) {
+    let mut is_dead = Arc::new(Notify::new());
+    loop {
+        tokio::select! {
+            accepted = listener.accept() => match accepted {
+                Ok((socket, _)) => _ = tokio::spawn(serve(log.clone(), socket, is_dead.clone())),
+                // Most likely we are out of descriptors, and retrying at once would only spin.
+                Err(_) => tokio::time::sleep(Duration::from_millis(50)).await,
+            },
+            () = is_dead.notified() => {
+                drop(listener);
+                (listener, is_dead) = (reopen(address, &log.server).await, Arc::default());
             }
         }
     }
+}
 
-    /// The client's connection ends when the server's does.
-    async fn serve(self, socket: TcpStream, is_dead: Arc<Notify>) {
-        let Ok(upstream) = dial(&self.server).await.map(Upstream::new) else {
-            // It stands for the request that the connection was opened for.
-            Entry::begin(&self).status = StatusCode::BAD_GATEWAY.as_u16();
-            return is_dead.notify_one();
-        };
-        _ = socket.set_nodelay(true);
-        let upstream = Arc::new(upstream);
-        let service = service_fn(|request| self.clone().pass(upstream.clone(), request));
-        let mut http = auto::Builder::new(TokioExecutor::new());
-        http.http1().half_close(true).http2().max_concurrent_streams(None);
-        // Calls expire unseen during a pause of ours, and twenty would close the connection.
-        http.http2().max_pending_accept_reset_streams(usize::MAX);
-        let socket = TokioIo::new(PlainAuthority::new(socket));
-        let mut serving = std::pin::pin!(http.serve_connection(socket, service));
-        tokio::select! {
-            _ = &mut serving => return,
-            () = upstream.has_ended.notified() => {}
-        }
-        serving.as_mut().graceful_shutdown();
-        _ = serving.await;
-    }
-
-    /// If the server gives no response, nor do we.
-    async fn pass(
-        self,
-        upstream: Arc<Upstream>,
-        request: Request<Incoming>,
-    ) -> Result<Response<Body>, Failure> {
-        let path = request.uri().path();
-        let is_inference = path.ends_with("/infer") || path.ends_with("/ModelInfer");
-        let mut entry = is_inference.then(|| Entry::begin(&self));
-        let passed = Self::forward(&upstream, request, is_inference).await;
-        let status = passed.as_ref().map_or(StatusCode::BAD_GATEWAY, |it| it.1);
-        entry.iter_mut().for_each(|entry| entry.status = status.as_u16());
-        Ok(passed?.0)
-    }
-
-    /// An inference's response is read `whole`, to time its end and see how it went. Any other may
-    /// be a stream.
-    async fn forward(
-        upstream: &Upstream,
-        request: Request<Incoming>,
-        whole: bool,
-    ) -> Result<(Response<Body>, StatusCode), Failure> {
-        let (head, body) = upstream.send(request).await?.into_parts();
-        let grpc_in_head = grpc_status(&head.headers);
-        let status = grpc_in_head.unwrap_or(head.status);
-        // A gRPC error that comes in the head must go on as a head alone.
-        if !whole || grpc_in_head.is_some() {
-            return Ok((Response::from_parts(head, Either::Left(body)), status));
-        }
-        let body = body.collect().await?;
-        let status = body.trailers().and_then(grpc_status).unwrap_or(status);
-        Ok((Response::from_parts(head, Either::Right(body)), status))
+/// The client's connection ends when the server's does, even if it has sent nothing.
+async fn serve(log: Recorder, mut client: TcpStream, is_dead: Arc<Notify>) {
+    let Ok(server) = dial(&log.server).await else {
+        // It stands for the request that the connection was opened for.
+        log.begin().end(StatusCode::BAD_GATEWAY);
+        return is_dead.notify_one();
+    };
+    _ = client.set_nodelay(true);
+    let start = tokio::select! {
+        start = first_bytes(&mut client) => start,
+        () = hung_up(&server) => None,
+    };
+    match start {
+        Some(it) if it.starts_with(HTTP2_START) => http2::relay(it, client, server, &log).await,
+        Some(it) => http1::relay(it, client, server, &log).await,
+        None => {}
     }
 }
 
-/// As the HTTP status that the log would have for the same outcome.
-fn grpc_status(headers: &HeaderMap) -> Option<StatusCode> {
-    Some(match headers.get("grpc-status")?.as_bytes() {
-        b"0" => StatusCode::OK,
-        // Invalid argument, not found, permission denied, and unauthenticated.
-        b"3" | b"5" | b"7" | b"16" => StatusCode::BAD_REQUEST,
-        _ => StatusCode::SERVICE_UNAVAILABLE,
-    })
-}
-
-/// Logged when dropped, which is also how a request ends whose client gives up.
-struct Entry<'a> {
-    tap: &'a Tap,
-    since_1970: Duration,
-    began: Instant,
-    status: u16,
-}
-
-impl<'a> Entry<'a> {
-    fn begin(tap: &'a Tap) -> Self {
-        let since_1970 = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        Self { tap, since_1970, began: Instant::now(), status: CLIENT_GONE }
+/// Enough of them to show the protocol.
+async fn first_bytes(client: &mut TcpStream) -> Option<Vec<u8>> {
+    let mut bytes = Vec::with_capacity(http1::READ_BYTES);
+    while bytes.len() < HTTP2_START.len() {
+        client.read_buf(&mut bytes).await.ok().filter(|&count| count > 0)?;
     }
-}
-
-impl Drop for Entry<'_> {
-    fn drop(&mut self) {
-        let line = json!({
-            "start_s": self.since_1970.as_micros() as f64 / 1e6,
-            "duration_us": self.began.elapsed().as_micros() as u64,
-            "server": self.tap.server.as_str(),
-            "status": self.status,
-        });
-        _ = self.tap.lines.send(line.to_string());
-    }
+    Some(bytes)
 }
