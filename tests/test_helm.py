@@ -39,6 +39,7 @@ POD_EXTRAS = {
     "volumes": [{"name": "audit", "emptyDir": {}}],
     "volumeMounts": [{"name": "audit", "mountPath": "/audit"}],
 }
+AUTOSCALING = {"enabled": True, "replicasRemoved": True}
 EVERYTHING = REQUIRED | {
     "security": SECRETS,
     "rack": {"nodeLabel": "example.com/rack"},
@@ -47,7 +48,7 @@ EVERYTHING = REQUIRED | {
     "env": {"AWS_REGION": "eu-west-1", "AWS_ALLOW_HTTP": True},
     "envFrom": [{"secretRef": {"name": "s3"}}],
     "bundle": BUNDLE,
-    "server": TRITON["server"] | {"autoscaling": {"enabled": True}},
+    "server": TRITON["server"] | {"autoscaling": AUTOSCALING},
     "frontend": {"flags": {"max-connections": 1_000_000}, "maxUnavailable": 0} | POD_EXTRAS,
 }
 OWN_ETCD = {"store": "", "etcd": {"enabled": True, "secret": "etcd"}}
@@ -180,8 +181,21 @@ def test_the_autoscaler_keeps_the_spare_and_alone_sets_the_number_of_servers():
     assert unset == [scaler["scaleTargetRef"]["name"]]
 
 
+@pytest.mark.parametrize("role", ["server", "frontend"])
+def test_turning_autoscaling_on_in_a_template_drops_no_count_of_pods(role):
+    with pytest.raises(helm.HelmError, match=f"set {role}.autoscaling.replicasRemoved=true"):
+        render(INSECURE | {role: {"autoscaling": {"enabled": True}}})
+
+
+def test_helm_test_sees_the_orders_that_nodes_see():
+    test, server = only(EVERYTHING, "Pod")["spec"], pod(EVERYTHING, "server")
+    for find in [lambda it: it["volumes"], lambda it: it["containers"][0]["volumeMounts"]]:
+        [bundles] = [it for it in find(server) if it["name"] == "bundles"]
+        assert bundles in find(test)
+
+
 def test_frontends_scale_on_their_own_demand():
-    values = INSECURE | {"frontend": {"autoscaling": {"enabled": True}}}
+    values = INSECURE | {"frontend": {"autoscaling": AUTOSCALING}}
     scaler = only(values, "HorizontalPodAutoscaler")["spec"]
     pods = scaler["metrics"][0]["pods"]
     assert pods["metric"]["name"] == "tailcut_frontend_demand"

@@ -76,6 +76,8 @@ server:
     # Lets the fleet follow its traffic, a gain that was never measured. Off, as it needs that
     # adapter. Turn it on if you have one and your load varies (journal 113).
     enabled: false
+    # For `helm template`: set it once no manifest that you have applied has `replicas`.
+    replicasRemoved: false
     minReplicas: 5
     maxReplicas: 100
     # How busy the traffic may keep the servers that it needs. `frontend.spare` comes on top.
@@ -113,6 +115,8 @@ frontend:
     # Lets the fleet follow its traffic, a gain that was never measured. Off, as it needs that
     # adapter. Turn it on if you have one and your load varies (journal 113).
     enabled: false
+    # For `helm template`: set it once no manifest that you have applied has `replicas`.
+    replicasRemoved: false
     minReplicas: 3
     maxReplicas: 50
     # How busy the traffic may keep the frontends. Beyond a half, bursts begin to queue.

@@ -53,12 +53,16 @@ imagePullSecrets: {{ toJson .top.Values.image.pullSecrets }}
 
 {{/* Empty if the number is left to an autoscaler. Kubernetes cuts a Deployment to one pod when the field
 is dropped, so a running one keeps its live count until that is safe: once the autoscaler has set it, and
-Helm either applies on the server or did not set it last time. */}}
+Helm either applies on the server or did not set it last time. Without a cluster to look at, only the
+operator can know. */}}
 {{- define "tailcut.replicas" -}}
 {{- $values := get .top.Values .role }}
 {{- if not ($values.autoscaling).enabled }}
 {{- $values.replicas | int }}
 {{- else }}
+{{- if not (or $values.autoscaling.replicasRemoved (lookup "apps/v1" "Deployment" .top.Release.Namespace "")) }}
+{{- fail (printf "Helm cannot see the cluster, and applying this could cut the %ss to one pod; if they run, remove `replicas` with `kubectl apply edit-last-applied deployment/%s-%s`, and then set %s.autoscaling.replicasRemoved=true" .role (include "tailcut.name" .top) .role .role) }}
+{{- end }}
 {{- with lookup "apps/v1" "Deployment" .top.Release.Namespace (printf "%s-%s" (include "tailcut.name" .top) .role) }}
 {{- $wasScaled := false }}
 {{- $mayDrop := ne (dig "annotations" "tailcut/sets-replicas" "" .metadata) "true" }}

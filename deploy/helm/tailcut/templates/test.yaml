@@ -29,6 +29,19 @@ spec:
         {{- end }}
         {{- if $secret }}
         - { name: TAILCUT_CLUSTER_TLS, value: /etc/tailcut/cluster-tls }
-      volumeMounts: [{ name: cluster-tls, mountPath: /etc/tailcut/cluster-tls, readOnly: true }]
-  volumes: [{ name: cluster-tls, secret: { secretName: {{ $secret }} } }]
         {{- end }}
+      volumeMounts:
+        {{- if $secret }}
+        - { name: cluster-tls, mountPath: /etc/tailcut/cluster-tls, readOnly: true }
+        {{- end }}
+        {{- if .Values.bundleClaim }}
+        # It has the second copy of the orders, which nodes follow if etcd has lost some.
+        - { name: bundles, mountPath: /var/lib/tailcut/bundles, readOnly: true }
+        {{- end }}
+  volumes:
+    {{- with $secret }}
+    - { name: cluster-tls, secret: { secretName: {{ . }} } }
+    {{- end }}
+    {{- with .Values.bundleClaim }}
+    - { name: bundles, persistentVolumeClaim: { claimName: {{ . }}, readOnly: true } }
+    {{- end }}
