@@ -19,6 +19,8 @@ from fleets import ROOT, SECOND, TAILCUT, copy_of, wait_until
 from freezing import SLOW_MODEL, while_freezing
 from monitoring import get, metric, metrics_addresses, watching
 from operators import Operator
+from test_pixels import saved
+from test_recipes import saved_model, timm
 
 MONITORING = ROOT / "deploy/monitoring"
 RULES = yaml.safe_load((MONITORING / "alerts.yml").read_text())["groups"][0]["rules"]
@@ -132,6 +134,25 @@ def test_prometheus_finds_nodes_and_answers_the_dashboard(start_fleet, images, o
         # The alerts' own tests make up their series, so they cannot see a metric being renamed.
         for name in re.findall(r"\b(?:tailcut|process)_\w+", " ".join(r["expr"] for r in RULES)):
             assert query(name), f"no node exports {name}"
+
+
+def test_a_backfill_is_counted_apart_and_a_model_without_parity_has_no_agreement(nodes, tmp_path):
+    nodes.run("deploy", saved_model(tmp_path / "bare", timm()), "--name=bare")
+    nodes.server().ready()
+    fleet, photo = nodes.frontend(), saved("JPEG")
+    patient = "/classify?timeout=60000000"
+    assert request(fleet, patient, photo)[0] == 200
+    assert request(fleet, patient + "&priority=background", photo)[0] == 200
+    for _ in range(3):
+        assert request(fleet, "/classify?timeout=1&priority=background", photo)[0] == 504
+
+    def count(priority: str, kind: str) -> float:
+        return metric(fleet.http, "tailcut_queries_total", priority=priority, kind=kind)
+
+    assert metric(fleet.http, "tailcut_usage_missed_total") == 0
+    assert [count("live", "exact"), count("live", "refused")] == [1, 0]
+    assert [count("background", "exact"), count("background", "refused")] == [1, 3]
+    assert "tailcut_agreement_ratio{" not in get(fleet.http, "/metrics")
 
 
 @pytest.mark.parametrize("node", ["server", "frontend"])

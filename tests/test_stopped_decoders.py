@@ -70,18 +70,28 @@ def test_a_tiled_heic_is_decoded_under_a_large_limit_on_stacks(heic, nodes):  # 
     assert status == 200, body
 
 
-def test_a_decoders_time_counts_as_its_frontends_demand(nodes):
+def demand_of_avifs(nodes, route: str, *flags: str) -> tuple[float, float]:
+    """By how much two large ones raise a frontend's demand, and their decoders' CPU time."""
     nodes.environment["LD_LIBRARY_PATH"] = debian.heif_encoder()[1]
     nodes.run("deploy", DEMO_BUNDLE)
     nodes.server().ready()
-    fleet = nodes.frontend(flags=["--decode-threads=1", f"--metrics={ANY_PORT}"])
+    fleet = nodes.frontend(flags=[*flags, f"--metrics={ANY_PORT}"])
     [frontend] = fleet.description["frontends"]
 
     def demand() -> float:
         return metric(frontend["metrics"], "tailcut_frontend_demand_seconds_total")
 
     file, before = saved("AVIF", SCENE.resize((4000, 3000)), speed=10), demand()
-    assert [request(fleet, "/classify", file)[0] for _ in range(2)] == [200, 200]
+    assert [request(fleet, route, file)[0] for _ in range(2)] == [200, 200]
     ticks = Path(f"/proc/{frontend['pid']}/stat").read_text().rsplit(")")[1].split()[13:15]
-    seconds = sum(map(int, ticks)) / os.sysconf("SC_CLK_TCK")
-    assert seconds > 0.1 and demand() - before >= 0.99 * seconds
+    return demand() - before, sum(map(int, ticks)) / os.sysconf("SC_CLK_TCK")
+
+
+def test_a_decoders_time_counts_as_its_frontends_demand(nodes):
+    demand, seconds = demand_of_avifs(nodes, "/classify", "--decode-threads=1")
+    assert seconds > 0.1 and demand >= 0.99 * seconds
+
+
+def test_a_frontend_with_memory_for_one_photo_is_full_while_it_decodes_one(nodes):
+    demand, seconds = demand_of_avifs(nodes, "/classify", "--max-heif-mb=220", "--decode-threads=8")
+    assert seconds > 0.1 and demand >= 0.7 * seconds

@@ -5,17 +5,20 @@ groups:
     rules:
       - alert: TailcutMissingDeadlines
         # For a deadline promised at the 99.9th percentile. Requests that failed before their model
-        # was known have no such label, and count against all queries.
+        # was known have no such label, and count against all queries. Background work has only what
+        # is left over, and retries, so it counts in none of these rules.
         expr: |
-          sum by (model) (rate(tailcut_queries_total{kind="refused", cause!~"client|input"}[5m]))
-            / (sum by (model) (rate(tailcut_queries_total{model!=""}[5m])) or sum(rate(tailcut_queries_total[5m])))
-            > 0.001
+          sum by (model) (rate(tailcut_queries_total{priority!="background", kind="refused", cause!~"client|input"}[5m]))
+            / (
+              sum by (model) (rate(tailcut_queries_total{priority!="background", model!=""}[5m]))
+              or sum(rate(tailcut_queries_total{priority!="background"}[5m]))
+            ) > 0.001
         for: 5m
         labels: { severity: critical }
         annotations:
           summary: >-
             {{ $value | humanizePercentage }} of the queries{{ with $labels.model }} for {{ . }}{{ end }} are missed, most by
-            {{ printf `topk(1, sum by (cause) (rate(tailcut_queries_total{model="%s", kind="refused", cause!~"client|input"}[5m])))` $labels.model
+            {{ printf `topk(1, sum by (cause) (rate(tailcut_queries_total{priority!="background", model="%s", kind="refused", cause!~"client|input"}[5m])))` $labels.model
             | query | first | label "cause" }}; `tailcut status` says what to do
 
       - alert: TailcutCertificateExpired
@@ -82,16 +85,20 @@ groups:
           summary: "Reconstructions of {{ $labels.model }} {{ $labels.version }} are too poor to serve"
 
       - alert: TailcutAgreementFalling
+        # A version that was below its floor in training has nowhere to fall.
         expr: |
           avg by (model, version) (tailcut_agreement_ratio)
             < avg by (model, version) (tailcut_agreement_trained_ratio + tailcut_agreement_floor_ratio) / 2
+          and max by (model, version) (tailcut_agreement_trained_ratio > tailcut_agreement_floor_ratio)
         for: 15m
         labels: { severity: warning }
         annotations:
           summary: "Agreement of {{ $labels.model }} {{ $labels.version }} is over halfway to its floor"
 
       - alert: TailcutRebuildingForWantOfRoom
-        expr: sum(rate(tailcut_rebuilt_for_room_total[5m])) / sum(rate(tailcut_queries_total[5m])) > 0.01
+        expr: |
+          sum(rate(tailcut_rebuilt_for_room_total[5m]))
+            / sum(rate(tailcut_queries_total{priority!="background"}[5m])) > 0.01
         for: 10m
         labels: { severity: warning }
         annotations:
@@ -100,23 +107,27 @@ groups:
       - alert: TailcutManyReconstructions
         expr: |
           sum by (model) (rate(tailcut_queries_total{kind="reconstructed"}[5m]))
-            / sum by (model) (rate(tailcut_queries_total[5m])) > 0.05
+            / sum by (model) (rate(tailcut_queries_total{priority!="background"}[5m])) > 0.05
         for: 15m
         labels: { severity: warning }
         annotations:
           summary: "{{ $value | humanizePercentage }} of the queries for {{ $labels.model }} get reconstructions"
 
       - alert: TailcutNoRoomForParity
-        # The ratio moves only as queries come.
+        # The ratio moves only as queries come. Short deadlines lower it too, which no server would mend.
         expr: |
-          avg(tailcut_cover_ratio unless on (instance) sum by (instance) (rate(tailcut_queries_total[5m])) == 0) < 0.8
+          avg(tailcut_cover_ratio unless on (instance) sum by (instance) (rate(tailcut_queries_total{priority!="background"}[5m])) == 0) < 0.8
+          unless max(rate(tailcut_server_demand_seconds_total[5m])) < 0.7
         for: 15m
         labels: { severity: warning }
         annotations:
           summary: "The servers have room to protect only {{ $value | humanizePercentage }} of the queries"
 
       - alert: TailcutServerSuspected
-        expr: max by (server, rack) (tailcut_suspected_server) == 1
+        # Until a model is deployed, frontends have no use for any server.
+        expr: |
+          max by (server, rack) (tailcut_suspected_server) == 1
+          unless on () (count(tailcut_server_lanes) unless count(tailcut_server_loaded))
         for: 10m
         labels: { severity: warning }
         annotations:
@@ -153,9 +164,23 @@ groups:
 
   - name: tailcut-capacity
     rules:
+      - record: tailcut:seconds_per_answer
+        expr: |
+          sum by (model) (rate(tailcut_usage_server_seconds_total[2m]))
+            / (sum by (model) (rate(tailcut_usage_queries_total[2m]) - rate(tailcut_usage_missed_total[2m])) > 0)
+      # The work that was refused for want of servers, as a multiple of the work that was done.
+      - record: tailcut:unmet_ratio
+        expr: |
+          sum(
+            sum by (model) (rate(tailcut_queries_total{priority!="background", cause=~"no_room|server_queue"}[2m]))
+              * tailcut:seconds_per_answer
+          ) / (sum(
+            sum by (model) (rate(tailcut_queries_total{priority!="background", kind!="refused"}[2m]))
+              * tailcut:seconds_per_answer
+          ) > 0) or vector(0)
       # For a load of 0.65 and a spare of 0.25, which are the chart's defaults. Change them to yours.
       - record: tailcut:servers_needed
-        expr: ceil(sum(rate(tailcut_server_demand_seconds_total[2m])) / 0.65 * 1.25)
+        expr: ceil(sum(rate(tailcut_server_demand_seconds_total[2m])) * (1 + tailcut:unmet_ratio) / 0.65 * 1.25)
       # For a load of 0.5, likewise.
       - record: tailcut:frontends_needed
         expr: ceil(sum(rate(tailcut_frontend_demand_seconds_total[2m])) / 0.5)

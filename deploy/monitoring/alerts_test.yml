@@ -40,6 +40,26 @@ tests:
             exp_annotations:
               summary: 10% of the queries are missed, most by socket; `tailcut status` says what to do
 
+  - name: A backfill's refusals raise no alert, and its answers hide none
+    interval: 1m
+    input_series:
+      - series: tailcut_queries_total{model="m", priority="live", kind="exact"}
+        values: 0+99x60
+      - series: tailcut_queries_total{model="m", priority="live", kind="refused", cause="decoding"}
+        values: 0x19 1+1x40
+      - series: tailcut_queries_total{model="m", priority="background", kind="exact"}
+        values: 0+9000x60
+      - series: tailcut_queries_total{model="m", priority="background", kind="refused", cause="socket"}
+        values: 0+900x60
+    alert_rule_test:
+      - { alertname: TailcutMissingDeadlines, eval_time: 19m }
+      - alertname: TailcutMissingDeadlines
+        eval_time: 40m
+        exp_alerts:
+          - exp_labels: { severity: critical, model: m }
+            exp_annotations:
+              summary: 1% of the queries for m are missed, most by decoding; `tailcut status` says what to do
+
   - name: One wrong digest is enough, and a frozen server is not
     interval: 1m
     input_series:
@@ -90,6 +110,15 @@ tests:
             exp_annotations:
               summary: Agreement of m 2 is over halfway to its floor
 
+  - name: Agreement that was never above its floor has not fallen
+    interval: 1m
+    input_series:
+      - { series: 'tailcut_agreement_ratio{model="m", version="2"}', values: 0x60 }
+      - { series: 'tailcut_agreement_trained_ratio{model="m", version="2"}', values: 0x60 }
+      - { series: 'tailcut_agreement_floor_ratio{model="m", version="2"}', values: 0.6x60 }
+    alert_rule_test:
+      - { alertname: TailcutAgreementFalling, eval_time: 40m }
+
   - name: Reconstructions should be the exception
     interval: 1m
     input_series:
@@ -135,6 +164,36 @@ tests:
             exp_annotations:
               summary: The servers have room to protect only 50% of the queries
       - { alertname: TailcutNoRoomForParity, eval_time: 40m }
+
+  - name: Servers are asked for only while some are busy
+    interval: 1m
+    input_series:
+      - { series: 'tailcut_cover_ratio{instance="a"}', values: 0.5x60 }
+      - { series: 'tailcut_server_demand_seconds_total{instance="s"}', values: 0+6x29 228+54x30 }
+      - { series: 'tailcut_server_demand_seconds_total{instance="t"}', values: 0+6x60 }
+    alert_rule_test:
+      - { alertname: TailcutNoRoomForParity, eval_time: 29m }
+      - alertname: TailcutNoRoomForParity
+        eval_time: 55m
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: The servers have room to protect only 50% of the queries
+
+  - name: A server is not suspected while no server has a model
+    interval: 1m
+    input_series:
+      - { series: 'tailcut_suspected_server{server="s", rack="r", health="out"}', values: 1x60 }
+      - { series: 'tailcut_server_lanes{instance="t"}', values: 2x60 }
+      - { series: 'tailcut_server_loaded{instance="t"}', values: _x20 1x40 }
+    alert_rule_test:
+      - { alertname: TailcutServerSuspected, eval_time: 19m }
+      - alertname: TailcutServerSuspected
+        eval_time: 40m
+        exp_alerts:
+          - exp_labels: { severity: warning, server: s, rack: r }
+            exp_annotations:
+              summary: Frontends keep avoiding s on r
 
   - name: A server that goes from silent to out is one alert
     interval: 1m
@@ -229,6 +288,24 @@ tests:
       - expr: tailcut:servers_needed
         eval_time: 10m
         exp_samples: [{ labels: "tailcut:servers_needed", value: 739 }]
+
+  - name: Ten full servers that refuse three quarters of their work should be 77
+    interval: 1m
+    input_series:
+      - { series: tailcut_server_demand_seconds_total, values: 0+600x10 }
+      - { series: 'tailcut_queries_total{model="slow", kind="exact"}', values: 0+500x10 }
+      - { series: 'tailcut_queries_total{model="slow", kind="refused", cause="no_room"}', values: 0+1800x10 }
+      - { series: 'tailcut_usage_queries_total{model="slow"}', values: 0+2300x10 }
+      - { series: 'tailcut_usage_missed_total{model="slow"}', values: 0+1800x10 }
+      - { series: 'tailcut_usage_server_seconds_total{model="slow"}', values: 0+500x10 }
+      - { series: 'tailcut_queries_total{model="quick", kind="exact"}', values: 0+10000x10 }
+      - { series: 'tailcut_usage_queries_total{model="quick"}', values: 0+10000x10 }
+      - { series: 'tailcut_usage_missed_total{model="quick"}', values: 0x10 }
+      - { series: 'tailcut_usage_server_seconds_total{model="quick"}', values: 0+100x10 }
+    promql_expr_test:
+      - expr: tailcut:servers_needed
+        eval_time: 10m
+        exp_samples: [{ labels: "tailcut:servers_needed", value: 77 }]
 
   - name: Answers that are rebuilt for want of room raise an alert
     interval: 1m

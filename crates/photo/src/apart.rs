@@ -4,6 +4,7 @@
 //! Each process gets one photo, so that a file which takes it over can neither see nor spoil another
 //! (journal 7400). A HEIC's pixels can also depend on what the memory held before.
 
+use std::cell::Cell;
 use std::io::{self, Read, Write};
 use std::os::unix::process::ExitStatusExt;
 use std::process::{Child, Command, ExitStatus, Stdio};
@@ -15,6 +16,7 @@ use anyhow::Context;
 use bytes::Bytes;
 use rustix::pipe::fcntl_setpipe_size;
 use rustix::process::{Resource, Rlimit, Signal, set_parent_process_death_signal, setrlimit};
+use rustix::time::{ClockId, clock_gettime};
 use tailcut_bundle::manifest::InputSpec;
 
 use super::{Photo, PhotoError, damaged, heif};
@@ -38,6 +40,17 @@ const STACK_BYTES: usize = 8 << 20;
 const SLOWEST: u32 = 20;
 /// How many times its limit on CPU it may take by the clock, since it may hang without using any.
 const PATIENCE: u32 = 4;
+
+thread_local! {
+    /// What this thread's decoders have used.
+    static DECODERS_CPU: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+}
+
+/// The CPU time that this thread has used, with that of the processes that have decoded for it.
+pub fn cpu_time() -> Duration {
+    let own = Duration::try_from(clock_gettime(ClockId::ThreadCPUTime));
+    own.unwrap_or_default() + DECODERS_CPU.get()
+}
 
 struct Process(Child);
 
@@ -138,6 +151,7 @@ impl Process {
             drop(talking);
             read.map(|_| watcher.join().expect("it does not panic"))
         })?;
+        DECODERS_CPU.set(DECODERS_CPU.get() + cpu_time_of(child));
         if has_rows(&said) {
             let mut rows = Bytes::from(said).split_off(1);
             return Ok(Ok(lengths.map(|it| rows.split_to(it)).collect()));
@@ -146,6 +160,19 @@ impl Process {
         let status = child.wait()?;
         Ok(Err((!was_killed).then(|| (status, String::from_utf8_lossy(&said).into()))))
     }
+}
+
+/// Until the child has been waited for.
+#[expect(unsafe_code, reason = "another process's clock has no safe binding")]
+fn cpu_time_of(child: &Child) -> Duration {
+    let (mut clock, mut time) = (0, libc::timespec::default());
+    // SAFETY: each call writes only to the value that it is given.
+    unsafe {
+        if libc::clock_getcpuclockid(child.id() as _, &mut clock) == 0 {
+            libc::clock_gettime(clock, &mut time);
+        }
+    }
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
 }
 
 /// Linux then wakes other threads on its cores as if those were free, which no niceness does.

@@ -31,7 +31,7 @@ use tailcut_bundle::Bundle;
 use tailcut_bundle::manifest::InputSpec;
 
 use self::animation::Frame;
-pub use self::apart::run_decoder;
+pub use self::apart::{cpu_time, run_decoder};
 pub use self::dataset::Dataset;
 pub use self::error::PhotoError;
 use self::error::{CUT_OFF, damaged};

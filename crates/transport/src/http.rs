@@ -142,7 +142,18 @@ pub(crate) fn is_infer(path: &str) -> bool {
 }
 
 fn timeout_in_query(query: &str) -> Option<Duration> {
+    timeout_of(last_in(query, "timeout").as_deref(), last_in(query, "priority").as_deref())
+}
+
+/// Whether a request's URL asks for background work. Its body may do so too.
+pub fn is_background(head: &Parts) -> bool {
+    head.uri
+        .query()
+        .and_then(|it| last_in(it, "priority"))
+        .is_some_and(|it| it == crate::BACKGROUND)
+}
+
+fn last_in<'a>(query: &'a str, wanted: &str) -> Option<Cow<'a, str>> {
     let parameters = form_urlencoded::parse(query.as_bytes());
-    let last = |wanted| parameters.filter(|(name, _)| name == wanted).last().map(|it| it.1);
-    timeout_of(last("timeout").as_deref(), last("priority").as_deref())
+    parameters.filter(|(name, _)| name == wanted).last().map(|it| it.1)
 }

@@ -1,6 +1,8 @@
 //! Counts what clients are told. It is fed at the edge and not by the core, because many requests
 //! never reach the core, and an answer that it released in time may still be too late to leave.
 
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, Weak};
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
@@ -11,7 +13,7 @@ use tailcut_observe::metrics::{FrontendSnapshot, Histogram, Outcomes, Usage};
 use tailcut_transport::error::Error;
 use tailcut_transport::grpc::proto::{InferStatistics, ModelStatistics, StatisticDuration};
 
-use super::demand::Demand;
+use super::demand::{Decoding, Demand};
 use super::{Miss, Prediction};
 
 /// Each series is there from the start, since Prometheus sees no rise in one that begins at 1.
@@ -59,13 +61,20 @@ struct Version {
 
 #[derive(Default)]
 struct Counts {
+    live: Tally,
+    /// It has only what live queries leave, so to refuse it is to miss no deadline.
+    background: Tally,
+    /// Whole requests and their time: those with every row answered, and then the rest.
+    requests: [StatisticDuration; 2],
+    last: Option<Instant>,
+}
+
+#[derive(Default)]
+struct Tally {
     exact: u64,
     reconstructed: u64,
     refused: [u64; Cause::ALL.len()],
     latency: Histogram,
-    /// Whole requests and their time: those with every row answered, and then the rest.
-    requests: [StatisticDuration; 2],
-    last: Option<Instant>,
 }
 
 /// How the rows of one request ended.
@@ -101,6 +110,7 @@ impl RowCounts {
 pub struct Entry {
     meter: Arc<Meter>,
     arrived: Instant,
+    is_background: AtomicBool,
     /// Until it has been counted, its rows, and whose they are once that is known.
     open: Mutex<Option<(usize, Option<Owner>)>>,
 }
@@ -111,7 +121,11 @@ impl Entry {
     /// Only a request that `is_inference` can be a miss.
     pub fn new(meter: &Arc<Meter>, arrived: Instant, is_inference: bool) -> Arc<Self> {
         let open = Mutex::new(is_inference.then_some((1, None)));
-        Arc::new(Self { meter: meter.clone(), arrived, open })
+        Arc::new(Self { meter: meter.clone(), arrived, is_background: false.into(), open })
+    }
+
+    pub fn set_background(&self, is_background: bool) {
+        self.is_background.store(is_background, Relaxed);
     }
 
     /// For a request that fails before it is parsed, though it `declared` its rows.
@@ -145,20 +159,22 @@ impl Entry {
         let Some((_, owner)) = self.open.lock().unwrap().take() else { return };
         let State { versions, unparsed, .. } = &mut *self.meter.0.lock().unwrap();
         let (mut counts, answers) = (unparsed, rows.exact + rows.reconstructed);
+        let is_live = !self.is_background.load(Relaxed);
         if let Some((digest, tenant)) = owner {
             let Some(version) = versions.iter_mut().find(|it| it.digest == digest) else { return };
             if let Ok(at) = version.tenants.binary_search_by_key(&tenant.0, |it| it.0.0) {
                 version.tenants[at].1.answered += answers;
-                version.tenants[at].1.missed += rows.misses.len() as u64;
+                version.tenants[at].1.missed += if is_live { rows.misses.len() as u64 } else { 0 };
             }
             counts = &mut version.counts;
         }
         let took_us = took.as_micros() as u64;
-        counts.exact += rows.exact;
-        counts.reconstructed += rows.reconstructed;
-        rows.misses.iter().for_each(|&cause| counts.refused[cause as usize] += 1);
-        counts.latency.counts[Histogram::bucket(took_us)] += answers;
-        counts.latency.sum_us += answers * took_us;
+        let tally = if is_live { &mut counts.live } else { &mut counts.background };
+        tally.exact += rows.exact;
+        tally.reconstructed += rows.reconstructed;
+        rows.misses.iter().for_each(|&cause| tally.refused[cause as usize] += 1);
+        tally.latency.counts[Histogram::bucket(took_us)] += answers;
+        tally.latency.sum_us += answers * took_us;
         let requests = &mut counts.requests[usize::from(!rows.misses.is_empty())];
         (requests.count, requests.ns) =
             (requests.count + 1, requests.ns.wrapping_add(1000 * took_us));
@@ -190,6 +206,13 @@ impl Drop for Entry {
 }
 
 impl Counts {
+    fn add_to(&self, snapshot: &mut FrontendSnapshot, model: &str, version: &str) {
+        snapshot.outcomes.push(self.live.outcomes(model, version));
+        snapshot.background.push(self.background.outcomes(model, version));
+    }
+}
+
+impl Tally {
     fn outcomes(&self, model: &str, version: &str) -> Outcomes {
         Outcomes {
             model: model.into(),
@@ -225,13 +248,17 @@ impl Meter {
         self.0.lock().unwrap().demand.decode_threads = threads;
     }
 
+    pub fn decoding(&self) -> Arc<Decoding> {
+        self.0.lock().unwrap().demand.decoding.clone()
+    }
+
     /// What this version has been asked, as Triton would put it.
     pub fn statistics(&self, bundle: &Bundle) -> ModelStatistics {
         let (state, nothing) = (self.0.lock().unwrap(), Counts::default());
         let version = state.versions.iter().find(|it| it.digest == bundle.digest());
         let counts = version.map_or(&nothing, |it| &it.counts);
-        let ([answered, refused], rows) =
-            (counts.requests.map(Some), counts.exact + counts.reconstructed);
+        let [answered, refused] = counts.requests.map(Some);
+        let rows = counts.live.exact + counts.live.reconstructed + counts.background.exact;
         // A request's rows queue and run on several servers at once, so its time has no such parts.
         let untimed = answered.map(|it| StatisticDuration { ns: 0, ..it });
         let last = counts.last.and_then(|it| UNIX_EPOCH.elapsed().ok()?.checked_sub(it.elapsed()));
@@ -259,7 +286,7 @@ impl Meter {
     pub(super) fn add_to(&self, snapshot: &mut FrontendSnapshot) {
         let State { versions, unparsed, errors, demand } = &mut *self.0.lock().unwrap();
         for Version { model, name, counts, tenants, .. } in versions {
-            snapshot.outcomes.push(counts.outcomes(model, name));
+            counts.add_to(snapshot, model, name);
             let time =
                 snapshot.service_times.iter().find(|it| (&it.model, &it.version) == (model, name));
             for (_, usage, charged) in tenants {
@@ -270,7 +297,7 @@ impl Meter {
                 snapshot.usage.push(usage.clone());
             }
         }
-        snapshot.outcomes.push(unparsed.outcomes("", ""));
+        unparsed.add_to(snapshot, "", "");
         snapshot.errors = ERRORS.map(String::from).into_iter().zip(*errors).collect();
         snapshot.demand_s = demand.seconds();
     }

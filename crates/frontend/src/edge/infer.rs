@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tailcut_bundle::Input;
-use tailcut_core::frontend::{Cause, Miss};
+use tailcut_core::frontend::{Cause, Miss, Priority};
 use tailcut_transport::TIMER_SLACK;
 use tailcut_transport::error::Error;
 use tailcut_transport::models::MOST_MODELS;
@@ -85,6 +85,7 @@ impl Edge {
         let is_hopeless = deadline <= Instant::now() + TIMER_SLACK;
         request.target.on_trial.iter_mut().for_each(|on_trial| on_trial.is_hopeless = is_hopeless);
         let name = || self.access.name_of(caller.tenant);
+        caller.entry.set_background(request.options.priority == Priority::BACKGROUND);
         caller.entry.is_for(&request.target.bundle, request.rows.len(), caller.tenant, name);
         request.hold(self.memory_of(caller.tenant), body)?;
         let mirrored = self.draw_for_mirror(&mut request);

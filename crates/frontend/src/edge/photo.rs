@@ -176,17 +176,20 @@ impl Edge {
                 && timeout < BUSY_SHARE * takes
                 && !self.workers.has_background_photos();
             let (bundles, place) = (bundles.clone(), places[index]);
-            let job =
-                move || {
-                    let _room = room;
-                    views(&bundles, &file)
-                        .and_then(|it| {
-                            Photo::decode_all(&Vec::from_iter(it.into_iter().map(|it| {
-                                it.on_cores(idle).on_idle_cores(gives_way).until(deadline)
-                            })))
-                        })
-                        .map_err(|it| in_row(place, rows, it))
-                };
+            let counted = self.dispatcher.meter.decoding();
+            let decode = move || {
+                let placed = views(&bundles, &file)?.into_iter();
+                let placed = placed.map(|it| it.on_cores(idle).on_idle_cores(gives_way));
+                Photo::decode_all(&Vec::from_iter(placed.map(|it| it.until(deadline))))
+            };
+            let job = move || {
+                let room = room;
+                match is_live {
+                    true => counted.live(room.share, decode),
+                    false => counted.background(decode),
+                }
+                .map_err(|it| in_row(place, rows, it))
+            };
             let rows =
                 self.workers.run_taking(takes, kept, work, caller.tenant, deadline, job).await;
             let rows = rows.map_err(|error| match error.reason {

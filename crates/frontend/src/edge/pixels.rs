@@ -65,6 +65,8 @@ impl Need {
 
 /// Room for one photo, which is given back when this is dropped.
 pub struct Reserved {
+    /// Which of the four pools it is from, and its share of what the tenants may take there.
+    pub share: (usize, f64),
     _permits: Vec<OwnedSemaphorePermit>,
     _lease: OtherLease,
 }
@@ -101,17 +103,19 @@ impl Pixels {
 
     /// Waits for room.
     pub async fn take(&self, tenant: Tenant, is_live: bool, need: Need) -> Reserved {
-        let Pool { mib_each, each, live, background } =
-            &self.pools[usize::from(need.is_apart)][usize::from(need.is_original)];
+        let pool = 2 * usize::from(need.is_apart) + usize::from(need.is_original);
+        let Pool { mib_each, each, live, background } = &self.pools.as_flattened()[pool];
         let new = || Arc::new(Semaphore::new(*mib_each));
         let own = each.lock().unwrap().entry((tenant, is_live)).or_insert_with(new).clone();
+        let tenants = each.lock().unwrap().keys().filter(|it| it.1).take(2).count();
+        let share = (pool, f64::from(need.mib) / (mib_each * tenants).max(1) as f64);
         let mut _permits = Vec::new();
         for room in [own, if is_live { live } else { background }.clone()] {
             _permits.push(room.acquire_many_owned(need.mib).await.expect("it is never closed"));
         }
         loop {
             match need.lease(&self.memory) {
-                Some(_lease) => return Reserved { _permits, _lease },
+                Some(_lease) => return Reserved { share, _permits, _lease },
                 None => tokio::time::sleep(LOOK_EVERY).await,
             }
         }

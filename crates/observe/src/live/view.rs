@@ -72,7 +72,7 @@ impl View {
         self.servers = self.describe_servers(&frontends, &servers);
         self.last_heard = servers;
 
-        self.agreement = frontends.values().flat_map(|it| it.now.agreement.clone()).collect();
+        self.agreement = frontends.values().flat_map(|it| it.now.agreements()).cloned().collect();
         self.agreement.sort_by(|a, b| {
             let version = (&a.model, &a.version).cmp(&(&b.model, &b.version));
             version.then(b.withheld.cmp(&a.withheld)).then(a.live.total_cmp(&b.live))

@@ -19,7 +19,9 @@ pub struct FrontendSnapshot {
     pub is_ready: bool,
     /// Its certificate for clients has, so that none can connect.
     pub has_expired: bool,
+    /// Of live queries.
     pub outcomes: Vec<Outcomes>,
+    pub background: Vec<Outcomes>,
     pub usage: Vec<Usage>,
     /// Requests that got an error response, by its reason.
     pub errors: BTreeMap<String, u64>,
@@ -80,6 +82,7 @@ pub struct Usage {
     pub version: String,
     pub tenant: String,
     pub answered: u64,
+    /// Background work that was refused counts as neither.
     pub missed: u64,
     /// Each answer counts as the version's median time on a lane.
     pub server_s: f64,
@@ -135,22 +138,35 @@ impl Snapshot for FrontendSnapshot {
 }
 
 impl FrontendSnapshot {
+    /// A version with no parity model has none.
+    pub fn agreements(&self) -> impl Iterator<Item = &Agreement> {
+        self.agreement.iter().filter(|it| it.trained > 0.0)
+    }
+
+    /// Each with its labels: the model, the version and the priority.
+    fn labelled_outcomes(&self) -> impl Iterator<Item = ([(&str, &str); 3], &Outcomes)> {
+        let live = self.outcomes.iter().map(|it| ("live", it));
+        live.chain(self.background.iter().map(|it| ("background", it))).map(|(priority, it)| {
+            ([("model", &*it.model), ("version", &*it.version), ("priority", priority)], it)
+        })
+    }
+
     fn write_outcomes(&self, text: &mut Text) {
         let mut queries = text.counter("tailcut_queries_total", "Queries, one for each row.");
-        for Outcomes { model, version, exact, reconstructed, refused, .. } in &self.outcomes {
-            let (model, version) = (("model", &**model), ("version", &**version));
-            queries.with(&[model, version, ("kind", "exact")], *exact);
-            queries.with(&[model, version, ("kind", "reconstructed")], *reconstructed);
-            for (cause, count) in refused {
-                queries.with(&[model, version, ("kind", "refused"), ("cause", cause)], *count);
+        for (labels, Outcomes { exact, reconstructed, refused, .. }) in self.labelled_outcomes() {
+            let mut count = |more: &[_], count| _ = queries.with(&[&labels, more].concat(), count);
+            count(&[("kind", "exact")], *exact);
+            count(&[("kind", "reconstructed")], *reconstructed);
+            for (cause, refused) in refused {
+                count(&[("kind", "refused"), ("cause", &**cause)], *refused);
             }
         }
         let mut durations = text.histogram(
             "tailcut_query_duration_seconds",
             "From a request's arrival to its answer. Refusals are left out.",
         );
-        for Outcomes { model, version, latency, .. } in &self.outcomes {
-            durations.buckets(&[("model", model), ("version", version)], latency);
+        for (labels, outcomes) in self.labelled_outcomes() {
+            durations.buckets(&labels, &outcomes.latency);
         }
         let mut errors = text.counter(
             "tailcut_request_errors_total",
@@ -170,11 +186,11 @@ impl FrontendSnapshot {
         let each = |mut family: super::text::Family, value: fn(&Usage) -> f64| {
             self.usage.iter().for_each(|it| _ = family.with(&it.labels(), value(it)));
         };
-        let help = "Queries, by model and tenant.";
+        let help = "Queries, by model and tenant, without refused background work.";
         each(text.counter("tailcut_usage_queries_total", help), |it| {
             (it.answered + it.missed) as f64
         });
-        let help = "Those of them that were refused.";
+        let help = "Those of them that were missed.";
         each(text.counter("tailcut_usage_missed_total", help), |it| it.missed as f64);
         let help = "The lane time of those that were answered, each at its version's median.";
         each(text.counter("tailcut_usage_server_seconds_total", help), |it| it.server_s);
@@ -222,7 +238,7 @@ impl FrontendSnapshot {
 
     fn write_agreement(&self, text: &mut Text) {
         let each = |mut family: super::text::Family, value: fn(&Agreement) -> f64| {
-            for it in &self.agreement {
+            for it in self.agreements() {
                 family.with(&[("model", &it.model), ("version", &it.version)], value(it));
             }
         };

@@ -58,7 +58,7 @@ impl Traffic {
             self.remedy(cause, &percent(self.missed_by(cause)), warnings)
         } else if !warnings.is_empty() {
             "Deadlines are being met, but see to the warnings.".into()
-        } else if self.per_second.queries == 0.0 {
+        } else if self.per_second.queries + self.per_second.background_answered == 0.0 {
             "No query has come, so if you expect some, check the clients and the load balancer."
                 .into()
         } else {

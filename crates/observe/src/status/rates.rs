@@ -7,7 +7,7 @@ use tailcut_core::frontend::Stats;
 
 use crate::metrics::{FrontendSnapshot, Histogram, Outcomes};
 
-/// Counts are of queries, for each second.
+/// Counts are of live queries, for each second.
 #[derive(Default, Serialize)]
 pub struct Rates {
     pub queries: f64,
@@ -19,6 +19,8 @@ pub struct Rates {
     /// By the name of the cause.
     pub missed_by: BTreeMap<String, f64>,
     pub extra_jobs: f64,
+    pub background_answered: f64,
+    pub background_refused: f64,
     /// By `MODEL/VERSION`.
     pub versions: BTreeMap<String, f64>,
     #[serde(skip)]
@@ -34,10 +36,13 @@ impl Rates {
         self.rebuilt_for_room += rate(before.stats.rebuilt_for_room, now.stats.rebuilt_for_room);
 
         let nothing = Outcomes::default();
+        for new in &now.background {
+            let old = same_version(&before.background, new).unwrap_or(&nothing);
+            self.background_answered += rate(old.exact, new.exact);
+            self.background_refused += rate(old.refused.values().sum(), new.refused.values().sum());
+        }
         for new in &now.outcomes {
-            let is_same =
-                |old: &&Outcomes| (&old.model, &old.version) == (&new.model, &new.version);
-            let old = before.outcomes.iter().find(is_same).unwrap_or(&nothing);
+            let old = same_version(&before.outcomes, new).unwrap_or(&nothing);
             let mut missed = 0.0;
             for (cause, &count) in &new.refused {
                 let rate = rate(old.refused.get(cause).copied().unwrap_or(0), count);
@@ -59,4 +64,8 @@ impl Rates {
             }
         }
     }
+}
+
+fn same_version<'a>(all: &'a [Outcomes], like: &Outcomes) -> Option<&'a Outcomes> {
+    all.iter().find(|it| (&it.model, &it.version) == (&like.model, &like.version))
 }

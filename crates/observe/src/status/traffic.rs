@@ -189,6 +189,11 @@ impl fmt::Display for Traffic {
             let share = percent(self.share(rebuilt_for_room));
             writeln!(f, "    {share:>7}  for want of room, which is unmet demand too")?;
         }
+        let Rates { background_answered: answered, background_refused: refused, .. } =
+            self.per_second;
+        if answered + refused > 0.0 {
+            writeln!(f, "  background {answered:.1} a second, and {refused:.1} told to retry")?;
+        }
         for (kind, load) in [("servers", &self.servers), ("frontends", &self.frontends)] {
             let Some((name, most)) = &load.busiest else { continue };
             write!(f, "  {kind:9}  {:.0}% busy", 100.0 * load.busy)?;

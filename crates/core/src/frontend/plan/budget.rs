@@ -5,6 +5,9 @@ use super::policy::{Rules, Use};
 use super::tuning::*;
 use crate::frontend::servers::Usage;
 
+/// A version that has had no query for five seconds leaves none uncovered.
+const COVER_LASTS_REVIEWS: usize = 50;
+
 /// Each query earns its share of the idle lanes, and copies and parity spend it. The budget is a
 /// share of the servers' lanes, not of our queries, so at night a group of one can afford a copy.
 pub struct Budget {
@@ -21,6 +24,7 @@ pub struct Budget {
     saved: f32,
     resends: f32,
     cover: f32,
+    reviews_without_query: usize,
 }
 
 /// What a plan needs to know of the room that there is.
@@ -68,6 +72,7 @@ impl Budget {
             saved: MOST_SAVED,
             resends: MOST_RESENDS_SAVED,
             cover: 1.0,
+            reviews_without_query: 0,
         }
     }
 
@@ -86,6 +91,10 @@ impl Budget {
         self.saturated_reviews =
             if usage.busy >= SATURATED { self.saturated_reviews.saturating_add(1) } else { 0 };
         self.overflow.review(missed);
+        self.reviews_without_query = self.reviews_without_query.saturating_add(1 + missed);
+        if self.reviews_without_query > COVER_LASTS_REVIEWS {
+            self.cover = 1.0;
+        }
         if usage.busy < FULL {
             self.resends = (self.resends + RESENDS_PER_REVIEW * reviews).min(MOST_RESENDS_SAVED);
         }
@@ -151,6 +160,7 @@ impl Budget {
     /// `cover` is that of the query's plan.
     pub fn admitted(&mut self, cover: f32) {
         self.cover += (cover - self.cover) / 16.0;
+        self.reviews_without_query = 0;
         self.overflow.count(false);
         let spent = (self.usage.extra / self.needed()).min(ALLOWANCE.1);
         self.spent += (spent - self.spent) / SPENT_WINDOW;
@@ -191,6 +201,18 @@ impl Budget {
 mod tests {
     use super::*;
     use crate::frontend::Policy;
+
+    #[test]
+    fn a_shortage_of_cover_ends_with_the_queries() {
+        let mut budget = Budget::new(0.25, Policy::Auto.rules());
+        for _ in 0..2 * COVER_LASTS_REVIEWS {
+            budget.admitted(0.2);
+            budget.review(Usage::default(), 0);
+        }
+        assert!(budget.cover() < 0.3);
+        budget.review(Usage::default(), COVER_LASTS_REVIEWS);
+        assert_eq!(budget.cover(), 1.0);
+    }
 
     #[test]
     fn probes_leave_resends_for_the_queries() {

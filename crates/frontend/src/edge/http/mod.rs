@@ -129,6 +129,7 @@ pub async fn handle(
     // A request with no token is no query, or anyone could fill the operator's view with misses.
     let (route, tenant) = (route(&head.method, head.uri.path()), edge.access.tenant(&head.headers));
     let entry = edge.entry(origin, tenant.is_ok() && route.as_ref().is_ok_and(Route::infers));
+    entry.set_background(tailcut_transport::http::is_background(head));
     let outcome = 'outcome: {
         let tenant = match tenant {
             Err(_) if route.as_ref().is_ok_and(Route::is_probe) && body.is_end_stream() => {
