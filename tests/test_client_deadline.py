@@ -1,4 +1,4 @@
-"""A client that has not been told its model's deadline makes none up, and one states no more than it has."""
+"""A client states no more time than it has, and makes up no deadline that it has not been told."""
 
 import asyncio
 import re

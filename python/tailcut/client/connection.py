@@ -10,7 +10,7 @@ import httptools
 from .owner import Owner
 
 MOST_JOINED = 256 << 10
-"""A larger request leaves in parts, so that no copying comes between its `timeout` and its start."""
+"""A larger request leaves in parts, so that no copy comes between its `timeout` and its start."""
 
 
 @dataclass
