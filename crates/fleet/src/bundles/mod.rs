@@ -7,4 +7,6 @@ mod storage;
 
 pub use cache::{Cache, Pin};
 pub(crate) use small_files::{SmallFile, SmallFiles};
-pub use storage::{BadBundle, BundleStore, is_stored, location, open_cached, with_cached_answers};
+pub use storage::{
+    BadBundle, BundleStore, are_stored, is_stored, location, open_cached, with_cached_answers,
+};

@@ -4,10 +4,12 @@ use std::fs::{self, File, Permissions};
 use std::io::{self, Read, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use object_store::{Error, ObjectStore, ObjectStoreExt, PutMode, UpdateVersion};
 use tempfile::NamedTempFile;
+use tokio::time::sleep;
 
 use super::shared_folder::call_apart;
 use super::storage::BundleStore;
@@ -16,6 +18,9 @@ use crate::files::draft_in;
 /// Whoever can write there may have put anything in such a file's place.
 const LARGEST_FILE: u64 = 64 << 20;
 const LOCK_FILE: &str = ".orders.lock";
+/// Some stores take one write a second for each name, and the library's own retries end sooner.
+const THROTTLED_PAUSE: Duration = Duration::from_millis(500);
+const THROTTLED_TRIES: u32 = 5;
 
 /// Those of one bundle store. No call blocks its thread, so each can be given up.
 pub enum SmallFiles {
@@ -69,8 +74,8 @@ impl SmallFiles {
                 call_apart(dir, put).await?
             }
             Self::Bucket(objects) => {
-                let stored = objects.put(&name.into(), content.into()).await;
-                stored.map(drop).map_err(|error| anyhow!("{error}"))
+                let stored = put_in_bucket(objects, name, &content, PutMode::Overwrite).await;
+                stored.map_err(|error| anyhow!("{error}"))
             }
         }
     }
@@ -85,23 +90,54 @@ impl SmallFiles {
                 return call_apart(dir, move |dir| swap_in_folder(dir, &name, old, &new)).await?;
             }
         };
-        let mode = match old.map(|it| it.e_tag) {
-            None => PutMode::Create,
-            Some(None) => PutMode::Overwrite,
-            Some(e_tag) => PutMode::Update(UpdateVersion { e_tag, version: None }),
+        let if_match = |e_tag: &str| {
+            PutMode::Update(UpdateVersion { e_tag: Some(e_tag.into()), version: None })
         };
-        match objects.put_opts(&name.into(), new.clone().into(), mode.into()).await {
-            Ok(_) => Ok(true),
+        let e_tag = old.as_ref().map(|it| it.e_tag.as_deref());
+        let mode = e_tag.map_or(PutMode::Create, |it| it.map_or(PutMode::Overwrite, if_match));
+        let mut stored = put_in_bucket(objects, name, &new, mode).await;
+        // A refusal means a lost race only if the file has changed. Ceph matches only bare tags.
+        if let (Err(Error::Precondition { .. }), Some(Some(e_tag))) = (&stored, e_tag)
+            && self.get(name).await?.is_some_and(|now| now.e_tag.as_deref() == Some(e_tag))
+        {
+            stored = put_in_bucket(objects, name, &new, if_match(e_tag.trim_matches('"'))).await;
+        }
+        match stored {
+            Ok(()) => Ok(true),
             Err(Error::Precondition { .. } | Error::AlreadyExists { .. }) => Ok(false),
-            Err(error)
-                if matches!(error, Error::NotImplemented { .. })
-                    || error.to_string().contains("501 Not Implemented") =>
-            {
-                self.put(name, new).await.map(|()| true)
-            }
+            Err(error) if is_not_implemented(&error) => self.put(name, new).await.map(|()| true),
             Err(error) => Err(anyhow!("{error}")),
         }
     }
+}
+
+async fn put_in_bucket(
+    objects: &dyn ObjectStore,
+    name: &str,
+    content: &[u8],
+    mode: PutMode,
+) -> Result<(), Error> {
+    let put =
+        async || objects.put_opts(&name.into(), content.to_vec().into(), mode.clone().into()).await;
+    for _ in 1..THROTTLED_TRIES {
+        match put().await {
+            Err(error) if says(&error, "429 Too Many Requests") => sleep(THROTTLED_PAUSE).await,
+            stored => return stored.map(drop),
+        }
+    }
+    put().await.map(drop)
+}
+
+/// Stores say so by their status, or by S3's code with some other status.
+fn is_not_implemented(error: &Error) -> bool {
+    matches!(error, Error::NotImplemented { .. })
+        || says(error, "501 Not Implemented")
+        || says(error, "<Code>NotImplemented</Code>")
+}
+
+/// The library gives a response's status and body only as text.
+fn says(error: &Error, words: &str) -> bool {
+    error.to_string().contains(words)
 }
 
 fn check_size(name: &str, bytes: u64) -> Result<()> {

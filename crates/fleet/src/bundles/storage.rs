@@ -10,7 +10,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt, stream};
 use object_store::aws::AmazonS3ConfigKey;
 use object_store::local::LocalFileSystem;
 use object_store::prefix::PrefixStore;
@@ -37,6 +37,7 @@ const LARGEST_FILE: u64 = 2 << 30;
 const LONGEST_SILENCE: Duration = Duration::from_secs(30);
 /// An upload does not show its progress, so it is given the time that it takes at this rate.
 const SLOWEST_UPLOAD_BYTES_PER_S: u64 = 20_000;
+const READS_AT_ONCE: usize = 32;
 
 pub struct BundleStore {
     location: String,
@@ -69,15 +70,24 @@ pub fn location(stored_in: Option<&str>, store: &Address) -> Result<String> {
 
 /// Whether the place has that bundle, sound or damaged.
 pub async fn is_stored(location: &str, digest: &str) -> Result<bool> {
+    Ok(are_stored(location, vec![digest.into()]).await?[0])
+}
+
+/// The same for each of any number, with a bounded number of connections.
+pub async fn are_stored(location: &str, digests: Vec<String>) -> Result<Vec<bool>> {
     if !location.contains("://") {
-        let digest = digest.to_owned();
-        return call_apart(location, |folder| folder.join(digest).is_dir()).await;
+        let look = move |folder: &Path| digests.iter().map(|it| folder.join(it).is_dir()).collect();
+        return call_apart(location, look).await;
     }
-    let (store, path) = (BundleStore::open(location)?, format!("{digest}/{MANIFEST_FILE}").into());
-    match store.read(&path, store.objects.get(&path)).await {
-        Err(error) if error.is::<BadBundle>() || error.is::<Denied>() => Ok(false),
-        found => found.map(|_| true),
-    }
+    let store = &BundleStore::open(location)?;
+    let look = |digest: String| async move {
+        let path = format!("{digest}/{MANIFEST_FILE}").into();
+        match store.read(&path, store.objects.get(&path)).await {
+            Err(error) if error.is::<BadBundle>() || error.is::<Denied>() => Ok(false),
+            found => found.map(|_| true),
+        }
+    };
+    stream::iter(digests).map(look).buffered(READS_AT_ONCE).try_collect().await
 }
 
 /// A file on a tmpfs counts against the cgroup's limit, at which the kernel would kill the node.

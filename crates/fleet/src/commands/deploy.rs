@@ -3,7 +3,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use futures::future::try_join_all;
 use tailcut_bundle::{Bundle, Manifest, PARITY_FILE};
 use tailcut_core::frontend::Config;
 
@@ -376,8 +375,11 @@ async fn check_shared(location: &str, models: &[Model], bundle: &Bundle) -> Resu
         let versions = model.versions.iter().filter(|(_, version)| is_there(version));
         versions.map(|(name, version)| (format!("{}/{name}", model.name), &*version.digest))
     }));
-    let found = expected.iter().map(|(_, digest)| bundles::is_stored(location, digest));
-    let found = try_join_all(Vec::from_iter(found)).await?;
+    if expected.is_empty() {
+        return Ok(());
+    }
+    let digests = Vec::from_iter(expected.iter().map(|it| it.1.to_owned()));
+    let found = bundles::are_stored(location, digests).await?;
     // The bundle in hand may be what is missing, if the others show that this is the place.
     let is_mended = |digest| digest == bundle.digest_hex() && found.contains(&true);
     let mut lacking =
