@@ -15,7 +15,7 @@ INFER = "/v2/models/linear/infer"
 
 
 class Odd(Linear):
-    def __init__(self):
+    def __init__(self) -> None:
         super().__init__("UINT8", "CHW", "N")
 
     def graph(self, nodes: list, shape: tuple[int, ...], **constants) -> GraphProto:
