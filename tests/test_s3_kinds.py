@@ -18,7 +18,7 @@ PLACE = "--bundle-store=s3://bucket/fleet"
 
 
 class Store(ThreadingHTTPServer):
-    """It has AWS's conditional writes. `quirk` may refuse a write first, with a status and a code."""
+    """It has AWS's conditional writes. `quirk` may refuse one first, with a status and a code."""
 
     request_queue_size = 1024
 
