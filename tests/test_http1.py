@@ -89,7 +89,7 @@ def test_a_pause_in_the_middle_of_a_head_loses_none_of_it(start_fleet):
         assert read_response(connection)[0] == 200
 
 
-def test_an_idle_connection_hardly_wakes_its_frontend(start_fleet, images):
+def test_a_frontend_hardly_wakes_once_its_last_connection_has_closed(start_fleet, images):
     fleet, body = start_fleet(policy="plain"), json.dumps(json_request(images[:1])).encode()
     status = Path(f"/proc/{fleet.pids('frontends')[0]}/status")
 
@@ -104,4 +104,4 @@ def test_an_idle_connection_hardly_wakes_its_frontend(start_fleet, images):
     with connect(fleet.http) as connection:
         connection.sendall(post_head(len(body)) + body)
         assert read_response(connection)[0] == 200
-        wait_until(is_quiet, "the frontend to rest")
+    wait_until(is_quiet, "the frontend to rest")

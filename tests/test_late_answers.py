@@ -93,6 +93,22 @@ def test_a_late_tick_shows_a_freeze_that_ends_just_as_a_large_photo_does(fleet):
             assert read_response(connection)[0] in (429, 504)
 
 
+def test_a_brief_freeze_is_noticed_on_a_connection_that_has_long_been_quiet(fleet):
+    photo = (ROOT / "demo/photo.jpg").read_bytes().ljust(30_000, b"\0")
+    head = b"POST /classify?timeout=35000 HTTP/1.1\r\nContent-Length: 30000\r\n\r\n"
+    for _ in range(5):
+        with connect(fleet.http) as connection:
+            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            connection.sendall(LIVE + b"\r\n")
+            assert read_response(connection)[0] == 200
+            time.sleep(0.9)
+            with frozen(*fleet.pids("frontends")):
+                connection.sendall(head + photo[:15_000])
+                time.sleep(0.04)
+                connection.sendall(photo[15_000:])
+            assert read_response(connection)[0] in (429, 504)
+
+
 @pytest.mark.parametrize("rows", [1, 4], ids=["read together", "read apart"])
 def test_a_pipelined_request_does_not_take_the_stamp_of_the_next(fleet, images, rows):
     patient = post(json_request(images[:1]))

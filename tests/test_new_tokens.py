@@ -9,7 +9,6 @@ import pytest
 from bare_grpc import INFERENCE, BareGrpc, infer_message
 from clients import INFER, connect, json_request, post_head, read_response, request
 from fleets import frozen, wait_until
-from open_bugs import final_check, open_bug
 from proxies import counter, running_proxy
 from test_proxy_links import link_to
 from test_strangers import ANN, REQUESTS, tokens  # noqa: F401
@@ -55,20 +54,17 @@ def prompt_refusal(proxy, images, form: str) -> str:
     return said if time.monotonic() - began < CHECK_S else ""
 
 
-@pytest.mark.parametrize("form", ["small", "large", "gzip", "ModelInfer"])
+@pytest.mark.parametrize("form", ["small", "large", "gzip", "timeout last", "ModelInfer"])
 def test_a_hasty_request_is_refused_before_the_check_ends(fleet_and_proxy, images, form):
     fleet, proxy = fleet_and_proxy
     with frozen(*fleet.pids("frontends")):
         wait_until(lambda: "authorized" in prompt_refusal(proxy, images, form), "a prompt refusal")
 
 
-@open_bug("only the start of a single request is looked at before its token is known")
-@pytest.mark.parametrize("form", ["timeout last", "ModelStreamInfer"])
-def test_so_is_one_whose_timeout_is_further_in(fleet_and_proxy, images, form):
+def test_a_streams_hasty_message_is_refused_before_the_check_ends(fleet_and_proxy, images):
     fleet, proxy = fleet_and_proxy
     with frozen(*fleet.pids("frontends")):
-        said = prompt_refusal(proxy, images, form)
-    final_check(bool(said), "it waited for the check")
+        wait_until(lambda: prompt_refusal(proxy, images, "ModelStreamInfer"), "a prompt refusal")
 
 
 def test_its_body_goes_nowhere_and_the_request_behind_it_is_answered(

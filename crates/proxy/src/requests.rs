@@ -1,14 +1,13 @@
 //! From a caller's request to its response.
 
 use std::collections::BTreeMap;
-use std::future::pending;
 use std::io;
 use std::pin::pin;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::stream;
+use futures::{FutureExt, stream};
 use http_body_util::Limited;
 use hyper::body::{Body, Frame};
 use hyper::header::{AUTHORIZATION, HeaderName, HeaderValue};
@@ -158,7 +157,7 @@ impl Proxy {
         let (body, mut is_late) = (pin!(body), false);
         let mut body = LookAhead::new(body);
         let time_is_up = async {
-            Box::pin(run_out(protocol, head, &mut body, origin)).await;
+            origin.due.set(Box::pin(run_out(protocol, head, &mut body, origin.arrived)).await);
             is_late = true;
         };
         let refused = self.tokens.check(&head.headers, pin!(time_is_up)).await?;
@@ -205,7 +204,12 @@ impl Proxy {
         body: CallBody,
         origin: Origin,
     ) -> Result<grpc::Response, Error> {
-        let revoked = self.tokens.check(&head.headers, pin!(pending())).await?;
+        let mut body = LookAhead::new(Box::pin(body));
+        // Its first message is then refused as any late one is.
+        let revoked = {
+            let time_is_up = run_out(Protocol::Grpc, &head, &mut body, origin.arrived).map(drop);
+            self.tokens.check(&head.headers, pin!(time_is_up)).await?
+        };
         self.check_token_again(&head, &origin);
         // It is for the whole stream, and the caller's library keeps it.
         head.headers.remove("grpc-timeout");

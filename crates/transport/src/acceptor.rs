@@ -170,9 +170,6 @@ impl<S: Service> Acceptor<S> {
             Connection::new(socket.reads.clone(), self.gate.clone(), self.pools.clone(), charge);
         let connection = &Arc::new(connection);
         connection.state().is_authorized = is_authorized;
-        if protocol == Protocol::Grpc {
-            connection.reads.note_request(false);
-        }
         let task = async move || {
             let unread = socket.unread();
             let mut serving = pin!(async {

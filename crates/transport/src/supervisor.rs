@@ -22,8 +22,6 @@ const FIRST_CALL: Duration = Duration::from_secs(1);
 /// A connection that carries many requests may leave responses unread for this much longer than
 /// others. So one stream that is not read is ended, and told why, before all of them are.
 pub const SHARED_PATIENCE: Duration = Duration::from_secs(10);
-/// A new connection that is silent for this long needs no fast ticker.
-const FIRST_CHECK: Duration = Duration::from_millis(500);
 
 pub struct Supervisor {
     /// One for each connection.
@@ -59,8 +57,7 @@ impl Supervisor {
             _ = connection.closing.set(Instant::now());
             connection.charge.task.wake();
         };
-        let (mut next_check, mut shortages) =
-            (FIRST_CHECK.min(patience / 4), Shortages::from_now());
+        let mut shortages = Shortages::from_now();
         loop {
             let is_open = !connection.closing.initialized();
             let paused = tokio::select! {
@@ -69,11 +66,8 @@ impl Supervisor {
                     close();
                     continue;
                 }
-                paused = oversleep(if is_open { next_check } else { LINGER }) => paused,
+                paused = oversleep(if is_open { patience / 4 } else { LINGER }) => paused,
             };
-            next_check = patience / 4;
-            // One that has been open for a while is taken to send one request at a time, until it does not.
-            connection.reads.note_request(true);
             let has_lost_its_token = connection.has_lost_its_token(&is_authorized);
             let state = &mut *connection.state();
             let idle = state.time_since(Activity::Request).unwrap_or(opened.elapsed());

@@ -24,7 +24,7 @@ use crate::gate::Turn;
 use crate::http::{Response, describe, longest_timeout};
 use crate::memory::Lease;
 use crate::socket::ClientIo;
-use crate::socket::arrival::{Arrival, ONE_FLIGHT_BYTES};
+use crate::socket::arrival::Arrival;
 use crate::stream::{BUFFER_BYTES, Stream};
 use crate::timeout::within;
 use crate::triage::PeekedTimeout;
@@ -116,9 +116,6 @@ impl<S: Service, T: ClientIo> Server<'_, S, T> {
             }
         };
         self.service.note_token(self.connection, &head.parts.headers);
-        if head.body_bytes.is_none_or(|it| it > ONE_FLIGHT_BYTES) {
-            self.connection.reads.note_request(false);
-        }
         let is_followed = head.body_bytes.is_some_and(|it| it < self.stream.buffer().len() as u64);
         let assumed = if is_followed { arrival } else { arrival.of_last() };
         let mut origin = Origin::new(Some(self.connection), assumed);
@@ -265,7 +262,6 @@ impl<S: Service, T: ClientIo> Server<'_, S, T> {
         let is_followed = follower.is_some_and(|came| came < arrival.latest);
         let is_in_doubt = behind == Poll::Ready(None) || is_followed || has_hidden;
         let doubt = if is_in_doubt { assumed.earliest - arrival.earliest } else { Duration::ZERO };
-        reads.note_request(arrival.is_stamped && follower.is_none() && !has_hidden);
         // A drain still serves the requests that wait behind this one, unless they came too late.
         let is_leaving = match self.connection.closing.get() {
             Some(&since) => next.is_none_or(|next| next.earliest > since),

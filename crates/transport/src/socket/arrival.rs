@@ -7,9 +7,8 @@
 //! Unix socket has none. So we also note the moments at which we knew how much had come. Whatever
 //! lies beyond that came later.
 //!
-//! That takes a [`Ticker`] of two milliseconds, and so it ticks that often only while some connection
-//! needs it to. A small request that is alone on a TCP connection has its own stamp. A large one may
-//! not, because TCP holds its last packets back while nobody reads the first.
+//! That takes a [`Ticker`]. A small request that is alone on a TCP connection has its own stamp. A large
+//! one may not, because TCP holds its last packets back while nobody reads the first.
 
 use std::cell::Cell;
 use std::collections::VecDeque;
@@ -22,7 +21,7 @@ use crate::ticker::Ticker;
 /// A longer time without a look at a socket is a pause of ours, and not the gap between two ticks.
 const PAUSE: Duration = Duration::from_millis(3);
 /// TCP sends this much without waiting for the receiver.
-pub(crate) const ONE_FLIGHT_BYTES: u64 = 12 << 10;
+const ONE_FLIGHT_BYTES: u64 = 12 << 10;
 /// A receiver that is not reading delays its acknowledgement by 40 ms, to within the kernel's tick.
 const SHORTEST_HOLD: Duration = Duration::from_millis(30);
 
@@ -84,7 +83,7 @@ pub(crate) struct ArrivalLog {
     marks: VecDeque<(u64, Instant)>,
     /// Since then, bytes would have woken a task that reads them.
     awaited_since: Option<Instant>,
-    /// The ticker slept through the last wait and is not late, so only a late read can show a pause in it.
+    /// The last wait was on another thread, so only a late read can show a pause in it.
     was_unwatched: bool,
     /// The stamp of the last bytes that ended such a wait, and were read at once.
     awake_at: Instant,
@@ -113,7 +112,7 @@ impl ArrivalLog {
     pub fn stop_awaiting(&mut self) {
         let heard = AWAY_SINCE.get().unwrap_or_else(|| self.ticker.last());
         let Some(since) = self.awaited_since.take() else { return };
-        self.was_unwatched = self.ticker.sleeps_until().is_some_and(|due| due.elapsed() <= PAUSE);
+        self.was_unwatched = false;
         if since < heard {
             self.mark(0, heard);
         }
@@ -145,7 +144,6 @@ impl ArrivalLog {
     pub fn take(&mut self, bytes: usize, &Received { stamp, unread }: &Received) -> Arrival {
         let (unseen_since, latest) = (self.unseen_since(), stamp.unwrap_or_else(Instant::now));
         self.read += bytes as u64;
-        self.ticker.note_read();
         self.forget_passed();
         let earliest = if latest - unseen_since > PAUSE { unseen_since } else { latest };
         if std::mem::take(&mut self.was_unwatched) && latest.elapsed() <= PAUSE {

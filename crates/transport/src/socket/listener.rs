@@ -22,7 +22,7 @@ use super::reads::{Peer, ReadState};
 use super::sys::{age_of_new, turn_on};
 use super::{Socket, Writing};
 use crate::runtime::register;
-use crate::ticker::{FastTicks, Ticker};
+use crate::ticker::Ticker;
 
 /// A dropped handshake costs its client a second. Linux trims this to `net.core.somaxconn`.
 pub const BACKLOG: u32 = 65_535;
@@ -37,7 +37,7 @@ pub struct Listener {
     /// Whether it serves only this user.
     is_private: bool,
     /// A Unix socket does not say how long a connection has waited, so we must know how long we were away.
-    ticker: Option<FastTicks>,
+    ticker: Option<Arc<Ticker>>,
     /// Since when connections may have been waiting. `None` while a task waits for one.
     unseen_since: Mutex<Option<Instant>>,
 }
@@ -91,7 +91,7 @@ impl Listener {
         };
         listener.set_nonblocking(true)?;
         let fd = register(listener.into(), Interest::READABLE)?;
-        let (ticker, unseen_since) = (Some(FastTicks::new()), Mutex::new(Some(Instant::now())));
+        let (ticker, unseen_since) = (Some(Ticker::shared()), Mutex::new(Some(Instant::now())));
         Ok(Self { fd, is_private: path.starts_with('@'), ticker, unseen_since })
     }
 
@@ -121,7 +121,7 @@ impl Listener {
         let fd = register(fd, Interest::READABLE | Interest::WRITABLE)?;
         let now = Instant::now();
         let opened = match &self.ticker {
-            Some(_) => *self.unseen_since.lock().unwrap().get_or_insert(Ticker::shared().last()),
+            Some(it) => *self.unseen_since.lock().unwrap().get_or_insert(it.last()),
             None => now.checked_sub(age_of_new(fd.as_fd())).unwrap_or(now),
         };
         Ok(Socket {

@@ -6,7 +6,6 @@ use std::time::Instant;
 
 use super::arrival::Arrival;
 use super::records::Records;
-use crate::ticker::FastTicks;
 
 /// An address, or an IPv6 network, since one machine can have all of that. Unix sockets share one.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -35,15 +34,6 @@ pub(crate) struct ReadState {
     reads: Mutex<Reads>,
     /// For HTTP/1 in TLS, the only kind whose stamps we believe and whose bytes we do not all see.
     records: Mutex<Option<Box<Records>>>,
-    stamps: Mutex<Stamps>,
-}
-
-/// Whether the kernel's stamps tell when a connection's requests came.
-#[expect(dead_code, reason = "they are only held")]
-enum Stamps {
-    Untried(FastTicks),
-    Suffice,
-    FallShort(FastTicks),
 }
 
 #[derive(Clone, Copy)]
@@ -62,22 +52,12 @@ struct ReadTurn {
 impl ReadState {
     pub fn new(peer: Peer) -> Self {
         let reads = Mutex::new(Reads { last: Arrival::at(Instant::now()), turn: None });
-        Self { peer, reads, records: None.into(), stamps: Stamps::Untried(FastTicks::new()).into() }
+        Self { peer, reads, records: None.into() }
     }
 
     /// When the bytes of the last read came, or those of the last turn.
     pub fn last(&self) -> Arrival {
         self.reads.lock().unwrap().last
-    }
-
-    /// One request that has no stamp of its own makes the ticker fast for the connection's life.
-    pub fn note_request(&self, has_own_stamp: bool) {
-        let stamps = &mut *self.stamps.lock().unwrap();
-        match stamps {
-            Stamps::FallShort(_) => {}
-            _ if has_own_stamp => *stamps = Stamps::Suffice,
-            _ => *stamps = Stamps::FallShort(FastTicks::new()),
-        }
     }
 
     /// `h2` would read all that there is before it tells of any call, and [`last`](Self::last)
