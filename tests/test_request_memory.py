@@ -1,6 +1,7 @@
 """A request's memory is counted by its real sizes, and background work leaves room for others."""
 
 import base64
+import json
 import re
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
@@ -40,12 +41,16 @@ def enlarging(nodes, tmp_path):
     return nodes.frontend(deadline_ms=55_000)
 
 
-def album(fleet, rows: int, output: str, **parameters) -> tuple[int, dict]:
+def batch_of(rows: int, output: str, **parameters) -> bytes:
     photos = [saved("PNG", Image.new("RGB", (8, 8), (row, 9, 200))) for row in range(rows)]
     data = [base64.b64encode(photo).decode() for photo in photos]
     inputs = [{"name": "image", "datatype": "BYTES", "shape": [rows], "data": data}]
     body = {"parameters": parameters, "inputs": inputs, "outputs": [{"name": output}]}
-    return request(fleet, "/v2/models/m/infer", body)
+    return json.dumps(body).encode()
+
+
+def album(fleet, rows: int, output: str, **parameters) -> tuple[int, dict]:
+    return request(fleet, "/v2/models/m/infer", batch_of(rows, output, **parameters))
 
 
 def test_outputs_with_named_sides_are_counted_as_they_come(enlarging):

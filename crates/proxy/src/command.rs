@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use tailcut_core::client::Config;
 use tailcut_secure::{CallerTls, EdgeTls, Exposure};
 use tailcut_transport::gate::Gate;
-use tailcut_transport::memory::Memory;
+use tailcut_transport::memory::{Memory, TenantMemory};
 use tailcut_transport::{Acceptor, Limits, Listener, Port, Protocol, Reserved, runtime};
 
 use crate::driver::Driver;
@@ -151,7 +151,7 @@ async fn serve(args: Args) -> Result<()> {
             _ = tokio::io::copy(&mut stdin, &mut nowhere), if args.until_stdin_ends => {}
         }
     };
-    let memory = Memory::of_process(&limits);
+    let memory = TenantMemory::new(Memory::of_process(&limits), []);
     let (tokens, refusals) = (Tokens::new(client.clone()), Arc::default());
     let proxy = Arc::new(Proxy {
         limits,

@@ -12,6 +12,7 @@ use tailcut_core::client::{Action, CallId, Client, Config, Event, FromFrontend, 
 use tailcut_core::frontend::{LinkId, Refusal};
 use tailcut_transport::error::{Error, Reason};
 use tailcut_transport::gate::Gate;
+use tailcut_transport::memory::Memory;
 use tailcut_transport::relay::{DECODING, RequestHead, ToProxy, Zone};
 use tailcut_wire::{Timer, Vital, now, vital};
 use tokio::sync::{Notify, mpsc, oneshot};
@@ -41,6 +42,8 @@ fn is_no_reply(error: &io::Error) -> bool {
 pub struct Driver {
     state: Mutex<State>,
     last_call: AtomicU64,
+    /// Whose memory the response to each call that waits will take.
+    payers: Mutex<HashMap<CallId, Arc<Memory>>>,
     /// The core may want its next tick at another time.
     has_changed: Notify,
     dialing: Arc<Dialing>,
@@ -67,6 +70,7 @@ struct Waiting<'a>(&'a Arc<Driver>, CallId);
 
 impl Drop for Waiting<'_> {
     fn drop(&mut self) {
+        self.0.payers.lock().unwrap().remove(&self.1);
         self.0.tell(Event::HungUp(self.1));
     }
 }
@@ -76,9 +80,15 @@ impl Driver {
     pub fn start(config: Config, dialing: Arc<Dialing>, gate: Arc<Gate>) -> io::Result<Arc<Self>> {
         let (frontends, links, troubles, deadlines) = Default::default();
         let state = State { core: Client::new(config), frontends, links, troubles, deadlines };
-        let (last_call, has_changed) = Default::default();
-        let driver =
-            Arc::new(Self { state: Mutex::new(state), last_call, has_changed, dialing, gate });
+        let (last_call, payers, has_changed) = Default::default();
+        let driver = Arc::new(Self {
+            state: Mutex::new(state),
+            last_call,
+            payers,
+            has_changed,
+            dialing,
+            gate,
+        });
         tokio::spawn(vital(driver.clone().keep_time()?));
         Ok(driver)
     }
@@ -106,21 +116,24 @@ impl Driver {
         })
     }
 
-    /// Dropping the future cancels the call.
+    /// Dropping the future cancels the call. With no `payer`, only a short response is kept.
     pub async fn call(
         self: &Arc<Self>,
         (head, body): (RequestHead, Bytes),
         arrived: Instant,
         timeout: Option<Duration>,
+        payer: Option<Arc<Memory>>,
     ) -> Result<Reply<Relayed>, Error> {
         let id = CallId(self.last_call.fetch_add(1, Relaxed));
         let due = arrived + timeout.unwrap_or_else(|| self.gate.deadline());
         let (request, arrived) = (Arc::new(Request { head, body, due }), now() - arrived.elapsed());
         let (caller, outcome) = oneshot::channel();
+        self.payers.lock().unwrap().extend(payer.map(|it| (id, it)));
         self.tell(Event::Call { id, caller, request: Arc::downgrade(&request), arrived, timeout });
         let waiting = Waiting(self, id);
         let outcome = outcome.await.expect("the core ends every call");
         std::mem::forget(waiting);
+        self.payers.lock().unwrap().remove(&id);
         outcome
     }
 
@@ -213,9 +226,17 @@ impl Driver {
             let hear = |head, body| self.hear(link, &address, head, body);
             let receiving =
                 |id, left| self.tell(Event::Receiving { link, id, ends_at: now() + left });
-            let ended =
-                link::run(&self.dialing, &address, host.as_deref(), outgoing, hear, receiving)
-                    .await;
+            let payer = |id| self.payers.lock().unwrap().get(&id).cloned();
+            let ended = link::run(
+                &self.dialing,
+                &address,
+                host.as_deref(),
+                outgoing,
+                hear,
+                receiving,
+                payer,
+            )
+            .await;
             let Err(error) = ended else { return };
             let mut state = self.state.lock().unwrap();
             state.links.remove(&link);
@@ -236,13 +257,13 @@ impl Driver {
         link: LinkId,
         address: &str,
         head: ToProxy,
-        body: Bytes,
+        body: Result<Bytes, Error>,
     ) -> io::Result<()> {
         let mut is_remote = false;
-        if let ToProxy::Alive { ready, usual_timeout, .. } = head {
+        if let (&ToProxy::Alive { ready, usual_timeout, .. }, Ok(body)) = (&head, &body) {
             self.gate.set_deadline(usual_timeout);
             let mut state = self.state.lock().unwrap();
-            if let Ok((models, rest)) = postcard::take_from_bytes(&body) {
+            if let Ok((models, rest)) = postcard::take_from_bytes(body) {
                 let theirs: Zone = postcard::from_bytes(rest).unwrap_or_default();
                 let ours = self.dialing.zone.as_ref().filter(|zone| !zone.is_empty());
                 is_remote = !theirs.is_empty() && ours.is_some_and(|ours| *ours != theirs);

@@ -10,6 +10,7 @@
 mod command;
 mod deadlines;
 mod driver;
+mod incoming;
 mod link;
 mod look_ahead;
 mod names;

@@ -15,6 +15,7 @@ use tailcut_core::frontend::Refusal;
 use tailcut_secure::CallerTls;
 use tailcut_transport::Io;
 use tailcut_transport::error::Error;
+use tailcut_transport::memory::Memory;
 use tailcut_transport::relay::{
     self, CHECKSUMS, FromProxy, Message, NEEDS_TOKENS, PIECES, PROTOCOL, Part, Reader, RequestHead,
     ResponseHead, ToProxy, malformed,
@@ -24,6 +25,8 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::sync::oneshot;
+
+use crate::incoming::Incoming;
 
 const MOST_GREETING_BYTES: usize = 16 << 10;
 /// An ordinary photo takes one write, so that no pause of ours can hold up its end.
@@ -40,6 +43,8 @@ pub struct Response {
     pub headers: HeaderMap,
     pub body: Bytes,
     pub trailers: Option<HeaderMap>,
+    /// Why its body was not kept.
+    pub no_room: Option<Error>,
 }
 
 /// How a proxy reaches its frontends.
@@ -70,13 +75,15 @@ impl Dialing {
 }
 
 /// Runs until the connection fails. `receiving` is told how much longer a long response should take.
+/// `payer` gives the memory that a call's response counts against.
 pub async fn run(
     dialing: &Arc<Dialing>,
     address: &str,
     host: Option<&str>,
     outgoing: UnboundedReceiver<Outgoing>,
-    hear: impl Fn(ToProxy, Bytes) -> io::Result<()>,
+    hear: impl Fn(ToProxy, Result<Bytes, Error>) -> io::Result<()>,
     receiving: impl Fn(CallId, Duration),
+    payer: impl Fn(CallId) -> Option<Arc<Memory>>,
 ) -> io::Result<()> {
     let socket = TcpStream::connect(address).await?;
     let fd = socket.as_fd().try_clone_to_owned()?;
@@ -93,16 +100,21 @@ pub async fn run(
         let (mut reader, mut unfinished) = (Reader::new(reader, has_markers), Vec::new());
         loop {
             match reader.next().await? {
-                Part::Head(head, 0) => hear(head, Bytes::new())?,
-                Part::Head(head, _) => unfinished.push((head, Vec::new(), Instant::now())),
+                Part::Head(head, 0) => hear(head, Ok(Bytes::new()))?,
+                Part::Head(head, length) => {
+                    let body = match head {
+                        ToProxy::Response { id, .. } => Incoming::answer(length, payer(CallId(id))),
+                        _ => Incoming::uncounted(length),
+                    };
+                    unfinished.push((head, body));
+                }
                 Part::Piece(piece, left) => {
-                    let (head, body, began) = unfinished.last_mut().expect("it has begun");
-                    body.extend_from_slice(&piece);
+                    let (head, body) = unfinished.last_mut().expect("it has begun");
+                    body.push(&piece);
                     if let (ToProxy::Response { id, .. }, 1..) = (head, left) {
-                        let share = left as f64 / body.len() as f64;
-                        receiving(CallId(*id), began.elapsed().mul_f64(share));
-                    } else if let Some((head, body, _)) = unfinished.pop_if(|_| left == 0) {
-                        hear(head, body.into())?;
+                        receiving(CallId(*id), body.time_for(left));
+                    } else if let Some((head, body)) = unfinished.pop_if(|_| left == 0) {
+                        hear(head, body.end())?;
                     }
                 }
                 Part::Abandoned => _ = unfinished.pop(),
@@ -207,7 +219,11 @@ impl Message for Outgoing {
 }
 
 /// `is_remote` is for an `Alive`.
-pub fn decode(head: ToProxy, body: Bytes, is_remote: bool) -> io::Result<FromFrontend<Relayed>> {
+pub fn decode(
+    head: ToProxy,
+    body: Result<Bytes, Error>,
+    is_remote: bool,
+) -> io::Result<FromFrontend<Relayed>> {
     Ok(match head {
         ToProxy::Alive { ready, usual_timeout, point } => FromFrontend::Alive {
             ready,
@@ -227,8 +243,10 @@ pub fn decode(head: ToProxy, body: Bytes, is_remote: bool) -> io::Result<FromFro
                 .find(|refusal| headers.get("reason").is_some_and(|it| it == refusal.reason()));
             let is_unknown = (headers.get("reason"))
                 .is_some_and(|reason| reason == "unknown_model" || reason == "unknown_version");
+            let (body, no_room) =
+                body.map_or_else(|why| (Bytes::new(), Some(why)), |it| (it, None));
             let (id, response) =
-                (CallId(id), Box::new(Response { status, headers, body, trailers }));
+                (CallId(id), Box::new(Response { status, headers, body, trailers, no_room }));
             if is_unknown {
                 FromFrontend::Unknown { id, response }
             } else {

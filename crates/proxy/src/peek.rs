@@ -104,7 +104,7 @@ impl Proxy {
         let encoding = Encoding::from_header(head.headers.get(CONTENT_ENCODING)).ok()?;
         let timeout_in = |it: &Bytes| http::peek_timeout(head, it);
         let is_enough = |start: &Bytes| http::has_all_json(head, start);
-        let body = self.enough_of(body, encoding, due, timeout_in, is_enough).await;
+        let body = self.enough_of((head, body), encoding, due, timeout_in, is_enough).await;
         let timeout = match http::json_in_doubt(head, &body) {
             Some(it) => {
                 let found = LARGE.run(self.patience(), move || json::timeout(&it)).await;
@@ -132,7 +132,7 @@ impl Proxy {
             let Peeked { model, timeout, .. } = grpc::peek(start);
             timeout.filter(|_| !model.is_empty())
         };
-        let message = self.enough_of(&message, encoding, due, timeout_in, |_| false).await;
+        let message = self.enough_of((head, &message), encoding, due, timeout_in, |_| false).await;
         // Each of these methods' messages begins with its model's name.
         let has_model = head.uri.path().contains("/Model");
         let peeked = if has_model { grpc::peek(&message) } else { Peeked::default() };
@@ -143,7 +143,7 @@ impl Proxy {
     /// The start of a body, if that will do or the rest cannot be had.
     async fn enough_of(
         &self,
-        body: &Bytes,
+        (head, body): (&Parts, &Bytes),
         encoding: Encoding,
         due: &Due,
         timeout_in: impl Fn(&Bytes) -> Option<Duration>,
@@ -156,7 +156,7 @@ impl Proxy {
         if is_enough(&start) || timeout_in(&start).is_some() {
             return start;
         }
-        let plain = Box::pin(self.plain(body, encoding)).await;
+        let plain = Box::pin(self.plain(head, body, encoding)).await;
         self.learn(plain.as_ref().map(|it| it.as_ref().and_then(timeout_in)), due);
         plain.flatten().unwrap_or(start)
     }
@@ -172,10 +172,10 @@ impl Proxy {
 
     /// Each body that may be small is first tried as that, so that those never wait behind large ones.
     /// A long one takes long even if it unpacks to nothing. Gives `None` if it found no thread in time.
-    async fn plain(&self, body: &Bytes, encoding: Encoding) -> Option<Option<Bytes>> {
+    async fn plain(&self, head: &Parts, body: &Bytes, encoding: Encoding) -> Option<Option<Bytes>> {
         let lanes = [(&*SMALL, SMALL_BYTES), (&*LARGE, self.limits.max_body_bytes())];
         for (lane, limit) in lanes.into_iter().filter(|&(_, limit)| body.len() <= limit) {
-            let (body, lease) = (body.clone(), self.memory.lease());
+            let (body, lease) = (body.clone(), self.memory_of(&head.headers).lease());
             let decoded = lane.run(self.patience(), move || encoding.decode(&body, limit, lease));
             if let Some(ended) = decoded.await?.transpose() {
                 return Some(ended.ok());

@@ -21,7 +21,7 @@ use tailcut_transport::error::{Error, Reason};
 use tailcut_transport::gate::Gate;
 use tailcut_transport::grpc::stream::{Reader, Received};
 use tailcut_transport::grpc::{CallBody, Peeked};
-use tailcut_transport::memory::Memory;
+use tailcut_transport::memory::{Memory, TenantMemory};
 use tailcut_transport::relay::RequestHead;
 use tailcut_transport::runtime::Owned;
 use tailcut_transport::{
@@ -54,7 +54,7 @@ pub struct Proxy {
     pub limits: Limits,
     /// It listens beyond loopback, and has not been told that this is safe.
     pub is_exposed: bool,
-    pub memory: Arc<Memory>,
+    pub memory: TenantMemory,
     pub gate: Arc<Gate>,
     pub client: Arc<Driver>,
     pub hidden_timeouts: HiddenTimeouts,
@@ -125,7 +125,7 @@ impl Service for Proxy {
     }
 
     fn memory(&self) -> Option<Arc<Memory>> {
-        Some(self.memory.clone())
+        Some(self.memory.whole.clone())
     }
 
     fn usual_timeout(&self, model: &str) -> Option<Duration> {
@@ -138,6 +138,10 @@ impl Service for Proxy {
 }
 
 impl Proxy {
+    pub(crate) fn memory_of(&self, headers: &HeaderMap) -> Arc<Memory> {
+        self.memory.of(self.tokens.holder(headers))
+    }
+
     /// Also gives the check of a token that has had no verdict yet. It must last as long as the request,
     /// or over a long path no token would ever become known.
     async fn read(
@@ -147,12 +151,12 @@ impl Proxy {
         body: impl Body<Data = Bytes, Error: std::error::Error + Send + Sync + 'static> + Send,
         origin: &mut Origin,
     ) -> Result<(Bytes, Option<Owned<Error>>), Error> {
-        let (limits, lease) = (&self.limits, self.memory.lease());
+        let (limits, lease) = (&self.limits, || self.memory_of(&head.headers).lease());
         let method = head.uri.path().rsplit('/').next().unwrap_or_default();
         let is_probe = head.version == Version::HTTP_2 && PROBES.contains(&method);
         if body.is_end_stream() || (self.client.needs_tokens() && is_probe) {
             let body = Limited::new(body, PROBE_BYTES);
-            return Ok((body::read(body, limits, lease, origin).await?, None));
+            return Ok((body::read(body, limits, lease(), origin).await?, None));
         }
         let (body, mut is_late) = (pin!(body), false);
         let mut body = LookAhead::new(body);
@@ -172,7 +176,7 @@ impl Proxy {
         let mut refused = Box::pin(refused);
         let body = tokio::select! {
             biased;
-            body = body::read(body, limits, lease, origin) => body?,
+            body = body::read(body, limits, lease(), origin) => body?,
             refusal = &mut refused => return Err(refusal),
         };
         Ok((body, (!self.is_authorized(&head.headers)).then(|| Owned(tokio::spawn(refused)))))
@@ -214,7 +218,7 @@ impl Proxy {
         // It is for the whole stream, and the caller's library keeps it.
         head.headers.remove("grpc-timeout");
         let (reader, head) = (
-            Reader::new(&head.headers, body, origin, self.limits, self.memory.clone()),
+            Reader::new(&head.headers, body, origin, self.limits, self.memory_of(&head.headers)),
             Arc::new(head),
         );
         let answer = move |message| self.clone().exchange(head.clone(), message);
@@ -259,9 +263,11 @@ impl Proxy {
         }
         let request = (RequestHead::new(protocol, head), body);
         timeout.inspect(|&timeout| origin.due.set(origin.arrived + timeout));
-        let reply = self.client.call(request, origin.arrived, timeout).await;
+        let memory = Some(self.memory_of(&head.headers));
+        let reply = self.client.call(request, origin.arrived, timeout, memory).await;
         self.check_token_again(head, origin);
         let Reply { frontend, mut response } = reply.map_err(|error| origin.due.explain(error))?;
+        response.no_room.take().map_or(Ok(()), Err)?;
         // The frontend was told only the earliest time at which the request can have come.
         let reason = response.headers.get("reason");
         if reason.is_some_and(|it| it == Refusal::Deadline.reason()) && origin.due.is_in_doubt() {
@@ -280,7 +286,6 @@ impl Proxy {
                 .saturating_sub(origin.arrived.elapsed() + TIMER_SLACK);
             Box::pin(self.confirm_unknown(&model, version, left)).await?;
         }
-        response.body = self.memory.hold_response(response.body)?;
         if reason.is_none() {
             let refusals = self.refusals.clone();
             origin.due.on_leaving(move |late| _ = late.inspect(|it| refusals.count(it)));

@@ -96,6 +96,12 @@ impl Tokens {
         self.known.lock().unwrap().remove(&self.key(token));
     }
 
+    /// Whose a request's memory is. Callers whose tokens no frontend has taken count as one.
+    pub fn holder(&self, headers: &HeaderMap) -> Option<u64> {
+        let token = || headers.get(AUTHORIZATION).filter(|_| self.was_taken(headers));
+        self.client.needs_tokens().then(|| self.key(token()))
+    }
+
     /// The same however the token is spelt, or one tenant could crowd out all the others.
     fn key(&self, header: Option<&HeaderValue>) -> u64 {
         self.hasher.hash_one(header.and_then(|it| token_in(it.as_bytes())))
@@ -111,8 +117,10 @@ impl Tokens {
         head.uri = Uri::from_static("/v2");
         head.headers.extend(token.clone().map(|it| (AUTHORIZATION, it)));
         let request = (RequestHead::new(Protocol::Http, &head), Bytes::new());
-        let reply =
-            self.client.call(request, Instant::now(), Some(self.client.time_to_inform())).await;
+        let reply = self
+            .client
+            .call(request, Instant::now(), Some(self.client.time_to_inform()), None)
+            .await;
         match reply.map(|it| it.response.status) {
             Ok(StatusCode::UNAUTHORIZED) => {
                 self.forget(token.as_ref());

@@ -30,8 +30,12 @@ pub(super) enum Allowed {
 }
 
 impl Edge {
-    pub(super) fn memory_of(&self, tenant: Tenant) -> &Arc<Memory> {
-        self.memory_parts.get(&tenant).unwrap_or(&self.memory)
+    pub(super) fn memory_of(&self, tenant: Tenant) -> Arc<Memory> {
+        self.memory.of(self.access.has_tenants().then_some(tenant.0))
+    }
+
+    pub(super) fn background_of(&self, tenant: Tenant) -> Arc<Memory> {
+        self.background.of(self.access.has_tenants().then_some(tenant.0))
     }
 
     pub(super) fn read_body(

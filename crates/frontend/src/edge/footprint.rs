@@ -1,5 +1,7 @@
 //! The memory that one request takes, and whether it may have that.
 
+use std::sync::Arc;
+
 use tailcut_core::frontend::{Priority, Tenant};
 use tailcut_transport::error::{Error, Reason};
 use tailcut_transport::memory::{Lease, Memory, SMALL_BYTES};
@@ -7,8 +9,8 @@ use tailcut_transport::memory::{Lease, Memory, SMALL_BYTES};
 use super::Edge;
 use super::request::Request;
 
-pub struct Footprint<'a> {
-    memory: &'a Memory,
+pub struct Footprint {
+    memory: Arc<Memory>,
     rows: usize,
     /// Of all rows, as the model takes them.
     input_bytes: usize,
@@ -20,8 +22,8 @@ pub struct Footprint<'a> {
     pub lease: Lease,
 }
 
-impl<'a> Footprint<'a> {
-    pub fn of(request: &Request, edge: &'a Edge, tenant: Tenant) -> Self {
+impl Footprint {
+    pub fn of(request: &Request, edge: &Edge, tenant: Tenant) -> Self {
         let memory = edge.memory_of(tenant);
         let rows = request.rows.len();
         let input_bytes = match request.is_photos {
@@ -29,9 +31,8 @@ impl<'a> Footprint<'a> {
             false => request.bytes(),
         };
         let is_background = request.options.priority == Priority::BACKGROUND;
-        let promised = is_background
-            .then(|| edge.background_parts.get(&tenant).unwrap_or(&edge.background).second_lease());
-        Self { memory, rows, input_bytes, promised, allowed: 0, lease: memory.lease() }
+        let promised = is_background.then(|| edge.background_of(tenant).second_lease());
+        Self { lease: memory.lease(), memory, rows, input_bytes, promised, allowed: 0 }
     }
 
     /// For a request that holds `file_bytes` of photos.
@@ -56,11 +57,10 @@ impl<'a> Footprint<'a> {
     /// Whether it may go from the bytes that it has to those that it `needs`, in pieces of this size.
     /// Background work takes only the first half of the memory, so that others find the rest.
     fn check(&mut self, has: usize, needs: usize, piece: usize) -> Result<(), Error> {
-        let half = self.memory.for_large() / 2;
+        let half = self.memory.most_alone(false) / 2;
         let most = match self.promised.is_some() && self.rows > 1 {
             true => half,
-            false if piece <= SMALL_BYTES => self.memory.limit(),
-            false => self.memory.for_large(),
+            false => self.memory.most_alone(piece <= SMALL_BYTES),
         };
         if needs > most {
             let (mib, rows) = (needs.div_ceil(1 << 20), (most * self.rows / needs).max(1));
@@ -71,8 +71,8 @@ impl<'a> Footprint<'a> {
             return Err(Error::new(Reason::TooLarge, advice));
         }
         let Some(promised) = &mut self.promised else { return Ok(()) };
-        let is_half_full = |it: &Memory| it.held().saturating_sub(has) > it.for_large() / 2;
-        let is_crowded = promised.bytes() == 0 && self.memory.and_whole().any(is_half_full);
+        let is_half_full = self.memory.held().saturating_sub(has) > self.memory.most(false) / 2;
+        let is_crowded = promised.bytes() == 0 && is_half_full;
         // One row cannot be split, so it may be over that half if it is alone.
         if is_crowded || promised.grow_to(needs.min(half)).is_err() {
             return Err(Error::overloaded(

@@ -87,7 +87,7 @@ impl Edge {
         let name = || self.access.name_of(caller.tenant);
         caller.entry.set_background(request.options.priority == Priority::BACKGROUND);
         caller.entry.is_for(&request.target.bundle, request.rows.len(), caller.tenant, name);
-        request.hold(self.memory_of(caller.tenant), body)?;
+        request.hold(&self.memory_of(caller.tenant), body)?;
         let mirrored = self.draw_for_mirror(&mut request);
         let harmless = mirrored.as_ref().map(FirstRow::harmless);
         let answering = async {
@@ -110,7 +110,7 @@ impl Edge {
     async fn infer<T: Send + 'static>(
         &self,
         mut request: Request,
-        mut footprint: Footprint<'_>,
+        mut footprint: Footprint,
         (caller, deadline): (&Caller, Instant),
         harmless: Option<Harmless>,
         write: impl FnOnce(Reply) -> T + Send + 'static,
@@ -184,7 +184,7 @@ impl Edge {
     async fn ask(
         &self,
         request: &Request,
-        footprint: &mut Footprint<'_>,
+        footprint: &mut Footprint,
         (caller, deadline): (&Caller, Instant),
         harmless: &Option<Harmless>,
     ) -> Result<Option<Vec<Result<Prediction, Miss>>>, Error> {

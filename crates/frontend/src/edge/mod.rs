@@ -59,7 +59,7 @@ use tailcut_core::frontend::{Cause, Tenant};
 use tailcut_observe::trace::Parent;
 use tailcut_transport::error::Error;
 use tailcut_transport::gate::{Gate, Turn};
-use tailcut_transport::memory::Memory;
+use tailcut_transport::memory::{Memory, TenantMemory};
 use tailcut_transport::{
     Acceptor, Connection, Due, HiddenTimeouts, Io, Listener, Origin, Port, Protocol, Service,
 };
@@ -85,12 +85,9 @@ struct Edge {
     /// Somebody has begun to. Until then an idle frontend has no reason to wake.
     watched: Notify,
     mirror: Arc<mirror::Mirror>,
-    memory: Arc<Memory>,
-    /// Of the tenants that have a share.
-    memory_parts: HashMap<Tenant, Arc<Memory>>,
-    /// What background work has been promised of each of those.
-    background: Arc<Memory>,
-    background_parts: HashMap<Tenant, Arc<Memory>>,
+    memory: TenantMemory,
+    /// What background work has been promised of that.
+    background: TenantMemory,
     hidden_timeouts: Mutex<HashMap<Tenant, Arc<HiddenTimeouts>>>,
     pixels: pixels::Pixels,
     second_chances: photo::SecondChances,
@@ -220,7 +217,7 @@ impl Service for Edge {
     }
 
     fn memory(&self) -> Option<Arc<Memory>> {
-        Some(self.memory.clone())
+        Some(self.memory.whole.clone())
     }
 
     fn is_draining(&self) -> bool {
@@ -260,11 +257,9 @@ pub async fn serve(
     dispatcher.set_shares(&access.shares);
     dispatcher.meter.set_decode_threads(settings.threads_for_photos());
     let memory = Memory::of_process(&settings.limits);
-    let part = |&(tenant, share): &(Tenant, f32)| {
-        (tenant, memory.part(settings.buffered_bytes_for(share)))
-    };
-    let background = Memory::new(memory.limit() / 2);
-    let half = |(tenant, part): (Tenant, Arc<Memory>)| (tenant, background.part(part.limit() / 2));
+    let share = |&(tenant, share): &(Tenant, f32)| (tenant.0, settings.buffered_bytes_for(share));
+    let shares = Vec::from_iter(access.shares.iter().map(share));
+    let halves = shares.iter().map(|&(tenant, bytes)| (tenant, bytes / 2));
     let edge = Arc::new(Edge {
         catalog,
         mirror: mirror::Mirror::new(dispatcher.clone(), settings.clone(), memory.clone()),
@@ -273,11 +268,9 @@ pub async fn serve(
         draining: AtomicBool::new(false),
         readiness: watch::Sender::new(false),
         watched: Notify::new(),
-        memory_parts: access.shares.iter().map(part).collect(),
-        background_parts: access.shares.iter().map(part).map(half).collect(),
-        background,
+        background: TenantMemory::new(Memory::new(memory.limit() / 2), halves),
         pixels: pixels::Pixels::new(&settings, memory.clone()),
-        memory,
+        memory: TenantMemory::new(memory, shares),
         hidden_timeouts: Mutex::default(),
         second_chances: Default::default(),
         workers: Workers::new(settings.decode_threads()).with_photos(settings.threads_for_photos()),

@@ -1,7 +1,11 @@
 //! `--max-buffered-mb`: the bytes that all requests under way may hold.
+//!
+//! Nothing that is held can be taken back, so room is kept in advance: a tenant may have only a part of
+//! what the others leave. The more it holds the sooner it is refused, and a newcomer always finds room.
 
 pub(crate) mod account;
 pub(crate) mod budget;
+mod tenants;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
@@ -9,6 +13,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 
+pub use self::tenants::TenantMemory;
 use crate::error::{Error, Reason};
 use crate::memory::account::Account;
 use crate::{Limits, shortage};
@@ -16,11 +21,13 @@ use crate::{Limits, shortage};
 /// Bodies above this may not use the last quarter of the memory, so that a flood of large
 /// uploads cannot shut out ordinary queries.
 pub const SMALL_BYTES: usize = 256 << 10;
+/// A tenant may have one in so many parts of the memory, whatever else fills the process.
+const SMALL_HOLDING_PARTS: usize = 8;
 
 pub struct Memory {
     held: AtomicUsize,
     limit: usize,
-    /// For a tenant's share, all of the memory, which counts the same bytes.
+    /// For a tenant's part, all of the memory, which counts the same bytes.
     whole: Option<Arc<Memory>>,
     /// Held under other limits: by connections, and by photos that are being decoded.
     pub(crate) others: AtomicUsize,
@@ -54,7 +61,7 @@ impl Memory {
         Self::within(limits.max_buffered_bytes(), None, limits.process_bytes())
     }
 
-    pub fn part(self: &Arc<Self>, limit: usize) -> Arc<Self> {
+    fn part(self: &Arc<Self>, limit: usize) -> Arc<Self> {
         Self::within(limit, Some(self.clone()), usize::MAX)
     }
 
@@ -92,14 +99,8 @@ impl Memory {
         self.lease().attach(bytes)
     }
 
-    /// Counts a response of any size until it has been written, unless the memory is full already.
-    pub fn hold_response(self: &Arc<Self>, bytes: Bytes) -> Result<Bytes, Error> {
-        self.take(0, bytes.len() <= SMALL_BYTES)?;
-        Ok(self.lease().end_with(bytes))
-    }
-
     /// Itself, and the whole that it is a part of.
-    pub fn and_whole(&self) -> impl Iterator<Item = &Self> {
+    fn and_whole(&self) -> impl Iterator<Item = &Self> {
         [self].into_iter().chain(self.whole.as_deref())
     }
 
@@ -111,31 +112,52 @@ impl Memory {
         self.limit
     }
 
-    /// The most that large things may take up.
-    pub fn for_large(&self) -> usize {
-        self.limit / 4 * 3
+    /// The most that it may hold while no other tenant holds any, in small things or in large ones.
+    pub fn most_alone(&self, is_small: bool) -> usize {
+        self.most_beside(0, is_small)
+    }
+
+    /// The same beside what the others hold now.
+    pub fn most(&self, is_small: bool) -> usize {
+        let others = self.whole.as_ref().map_or(0, |it| it.held().saturating_sub(self.held()));
+        self.most_beside(others, is_small)
+    }
+
+    fn most_beside(&self, others: usize, is_small: bool) -> usize {
+        let left = self.whole.as_ref().map(|whole| whole.limit.saturating_sub(others));
+        match is_small {
+            true => left.map_or(self.limit, |left| self.limit.min(left / 8 * 7)),
+            false => left.map_or(self.limit, |left| self.limit.min(left)) / 4 * 3,
+        }
     }
 
     fn take(&self, bytes: usize, is_small: bool) -> Result<(), Error> {
-        let limit = if is_small {
-            self.limit
-        } else {
-            self.for_large().min(self.held().saturating_add(self.left_in_process()))
-        };
-        shortage::note(self.held() + bytes, self.limit);
-        let grown = |held| Some(held + bytes).filter(|&held| held <= limit);
-        if self.held.fetch_update(Relaxed, Relaxed, grown).is_err() {
-            let (whose, flag) = match self.whole {
-                Some(_) => ("of this tenant's ", "--tenant-share"),
-                None => ("", "--max-buffered-mb"),
-            };
-            return Err(Error::overloaded(format!(
-                "this process holds too many {whose}request bodies and responses; retry later, or \
-                 raise `{flag}`"
-            )));
+        let (mut most, whole) = (self.most(is_small), self.whole.as_deref());
+        if !is_small {
+            let in_process = self.held().saturating_add(whole.unwrap_or(self).left_in_process());
+            most = most.min(in_process.max(whole.map_or(0, |it| it.limit / SMALL_HOLDING_PARTS)));
         }
-        let taken = self.whole.as_ref().map_or(Ok(()), |whole| whole.take(bytes, is_small));
-        taken.inspect_err(|_| _ = self.held.fetch_sub(bytes, Relaxed))
+        self.and_whole().for_each(|it| shortage::note(it.held() + bytes, it.limit));
+        if self.add_up_to(bytes, most) {
+            if whole.is_none_or(|it| it.add_up_to(bytes, it.limit)) {
+                return Ok(());
+            }
+            self.held.fetch_sub(bytes, Relaxed);
+        }
+        let (whose, flag) = match whole {
+            Some(it) if self.limit < it.limit => ("of this tenant's ", "--tenant-share"),
+            Some(_) => ("of this tenant's ", "--max-buffered-mb"),
+            None => ("", "--max-buffered-mb"),
+        };
+        Err(Error::overloaded(format!(
+            "this process holds too many {whose}request bodies and responses; retry later, or \
+             raise `{flag}`"
+        )))
+    }
+
+    fn add_up_to(&self, bytes: usize, most: usize) -> bool {
+        let grown = |held| Some(held + bytes).filter(|&held| held <= most);
+        self.held.fetch_update(Relaxed, Relaxed, grown).is_ok()
     }
 }
 
@@ -152,12 +174,12 @@ impl Lease {
     }
 
     /// Fails for a body that would find no room even alone, and so is not worth sending again.
-    pub(crate) fn could_hold(&self, bytes: usize) -> Result<(), Error> {
-        if bytes <= self.memory.whole.as_ref().unwrap_or(&self.memory).for_large() {
+    pub fn could_hold(&self, bytes: usize) -> Result<(), Error> {
+        if bytes <= self.memory.whole.as_ref().unwrap_or(&self.memory).most_alone(false) {
             return Ok(());
         }
-        let advice = "the body is over three quarters of `--max-buffered-mb`; send fewer rows or a \
-                      smaller photo, or raise that";
+        let advice = "the body or its response is over three quarters of `--max-buffered-mb`; send \
+                      fewer rows or a smaller photo, or raise that";
         Err(Error::new(Reason::TooLarge, advice))
     }
 
@@ -227,7 +249,7 @@ mod tests {
         assert!(part.lease().grow_to(1 << 20).is_err());
         assert!(memory.lease().grow_to(3 << 20).is_err());
         let rest = memory.hold(vec![0; 2 << 20].into()).unwrap();
-        assert!(part.lease().grow_to(SMALL_BYTES + 1).is_err());
+        assert!(part.lease().grow_to(512 << 10).is_err());
         drop((held, rest));
         assert_eq!([&memory, &part].map(|it| it.held.load(Relaxed)), [0, 0]);
     }

@@ -76,7 +76,7 @@ async fn respond(
              ModelInfer, or leave the header out",
         )),
         (SERVICE, stream::METHOD) => {
-            let ((head, body), memory) = (request.into_parts(), edge.memory_of(tenant).clone());
+            let ((head, body), memory) = (request.into_parts(), edge.memory_of(tenant));
             let reader = Reader::new(&head.headers, body, origin, edge.settings.limits, memory);
             let (edge, entry, headers) = (edge.clone(), entry.clone(), Arc::new(head.headers));
             let revoked = {
