@@ -111,7 +111,7 @@ impl Due {
     }
 
     /// Its answer has, or else this `refusal`.
-    pub(crate) fn has_left(&self, refusal: Option<&Error>) {
+    pub fn has_left(&self, refusal: Option<&Error>) {
         let callbacks = std::mem::take(&mut self.state().callbacks);
         callbacks.into_iter().for_each(|callback| callback(refusal));
     }

@@ -5,7 +5,7 @@ use tailcut_core::frontend::{Cause, Miss, Refusal};
 use tonic::Code;
 
 /// The reason leads the text too, because some clients show their callers nothing else.
-#[derive(Debug, thiserror::Error)]
+#[derive(Clone, Debug, thiserror::Error)]
 #[error("{}: {message}", reason.word())]
 pub struct Error {
     pub reason: Reason,

@@ -6,12 +6,14 @@
 use std::time::Instant;
 
 use bytes::Bytes;
+use futures::future::OptionFuture;
 use futures::{StreamExt, TryStreamExt, stream};
 use tailcut_photo::suits_a_lane;
 use tailcut_transport::error::Error;
 
 use super::photo::{FEW_HEADERS, in_row};
 use super::request::Request;
+use super::trial::TrialEntry;
 use super::workers::Work;
 use super::{Caller, Edge};
 
@@ -20,6 +22,7 @@ impl Edge {
     pub(super) async fn prepare_photos(
         &self,
         request: &mut Request,
+        on_trial: Option<&mut TrialEntry>,
         caller: &Caller,
         deadline: Instant,
     ) -> Result<(), Error> {
@@ -41,7 +44,8 @@ impl Edge {
                 *file = self.memory_of(caller.tenant).hold(Bytes::copy_from_slice(file))?;
             }
             let (places, ours): (Vec<_>, _) = ours.into_iter().unzip();
-            let decoded = self.decode_photos(request, ours, (&places, count), caller, deadline);
+            let decoded =
+                self.decode_photos(request, ours, (&places, count), on_trial, caller, deadline);
             let decoded = Box::pin(decoded).await?;
             rows.extend(places.into_iter().zip(decoded));
             rows.sort_unstable_by_key(|&(place, _)| place);
@@ -59,10 +63,12 @@ impl Edge {
         deadline: Instant,
     ) -> Result<(), Error> {
         let (bundle, count) = (&request.target.bundle, request.rows.len());
+        let shared = request.shared.as_deref();
         let decode = async |(place, row): (usize, Bytes)| {
             if !bundle.manifest().input.is_file(&row) {
                 return Ok(row);
             }
+            let _turn = OptionFuture::from(shared.map(|it| it.take_turn(Work::Photo))).await;
             let bundle = bundle.clone();
             let job = move || {
                 tailcut_photo::decode(&bundle, &row).map_err(|error| in_row(place, count, error))

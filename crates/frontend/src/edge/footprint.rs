@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tailcut_core::frontend::{Priority, Tenant};
+use tailcut_core::frontend::{Cause, Priority, Tenant};
 use tailcut_transport::error::{Error, Reason};
 use tailcut_transport::memory::{Lease, Memory, SMALL_BYTES};
 
@@ -23,16 +23,44 @@ pub struct Footprint {
 }
 
 impl Footprint {
-    pub fn of(request: &Request, edge: &Edge, tenant: Tenant) -> Self {
+    pub fn of(request: &mut Request, edge: &Edge, tenant: Tenant) -> Self {
+        let mut it = Self::new(request.rows.len(), request.input_bytes(), request, edge, tenant);
+        if let Some(lease) = request.set_aside.take() {
+            (it.allowed, it.lease) = (lease.bytes() + SMALL_BYTES, lease);
+        }
+        it
+    }
+
+    fn new(rows: usize, input_bytes: usize, like: &Request, edge: &Edge, tenant: Tenant) -> Self {
         let memory = edge.memory_of(tenant);
-        let rows = request.rows.len();
-        let input_bytes = match request.is_photos {
-            true => rows * request.target.bundle.manifest().input.size().values(),
-            false => request.bytes(),
-        };
-        let is_background = request.options.priority == Priority::BACKGROUND;
+        let is_background = like.options.priority == Priority::BACKGROUND;
         let promised = is_background.then(|| edge.background_of(tenant).second_lease());
         Self { lease: memory.lease(), memory, rows, input_bytes, promised, allowed: 0 }
+    }
+
+    /// For an album's `requests`, which are one for each of so many `photos` and each model. It gives
+    /// each the room for its outputs. Also returns how many photos may be held decoded at once.
+    pub fn of_album(
+        requests: &mut [&mut Request],
+        photos: usize,
+        edge: &Edge,
+        tenant: Tenant,
+    ) -> Result<(Self, usize), Error> {
+        let sum = |of: fn(&Request) -> usize| requests.iter().map(|it| of(it)).sum::<usize>();
+        // All models share a photo's file.
+        let files = sum(Request::bytes) / (requests.len() / photos);
+        let (decoded, outputs) = (sum(Request::input_bytes) / photos, sum(Request::output_bytes));
+        let mut it = Self::new(photos, 0, requests[0], edge, tenant);
+        let piece = decoded.max(outputs);
+        // Half of what is left will do, since photos are decoded in turns.
+        let at_once =
+            (it.most(piece).saturating_sub(files + outputs) / 2 / decoded).clamp(1, photos);
+        it.check(files, files + outputs + at_once * decoded, piece)?;
+        it.lease.grow_to(outputs)?;
+        for request in requests {
+            request.set_aside = Some(it.lease.split_off(request.output_bytes()));
+        }
+        Ok((it, at_once))
     }
 
     /// For a request that holds `file_bytes` of photos.
@@ -54,14 +82,18 @@ impl Footprint {
         self.reserve(bytes).or_else(|_| self.reserve(bytes * self.rows / rows))
     }
 
-    /// Whether it may go from the bytes that it has to those that it `needs`, in pieces of this size.
-    /// Background work takes only the first half of the memory, so that others find the rest.
-    fn check(&mut self, has: usize, needs: usize, piece: usize) -> Result<(), Error> {
-        let half = self.memory.most_alone(false) / 2;
-        let most = match self.promised.is_some() && self.rows > 1 {
-            true => half,
+    /// What it may take at most, in pieces of this size. Background work takes only the first half of
+    /// the memory, so that others find the rest.
+    fn most(&self, piece: usize) -> usize {
+        match self.promised.is_some() && self.rows > 1 {
+            true => self.memory.most_alone(false) / 2,
             false => self.memory.most_alone(piece <= SMALL_BYTES),
-        };
+        }
+    }
+
+    /// Whether it may go from the bytes that it has to those that it `needs`, in pieces of this size.
+    fn check(&mut self, has: usize, needs: usize, piece: usize) -> Result<(), Error> {
+        let (most, half) = (self.most(piece), self.memory.most_alone(false) / 2);
         if needs > most {
             let (mib, rows) = (needs.div_ceil(1 << 20), (most * self.rows / needs).max(1));
             let advice = format!(
@@ -75,9 +107,9 @@ impl Footprint {
         let is_crowded = promised.bytes() == 0 && is_half_full;
         // One row cannot be split, so it may be over that half if it is alone.
         if is_crowded || promised.grow_to(needs.min(half)).is_err() {
-            return Err(Error::overloaded(
-                "this frontend holds as much background work as it may; retry later",
-            ));
+            let advice = "this frontend holds as much background work as it may; retry later";
+            // A backfill sends until it hears this, so it is no sign of a frontend in trouble.
+            return Err(Error::overloaded(advice).because(Cause::Client));
         }
         Ok(())
     }

@@ -21,14 +21,9 @@ use super::request::{Request, Target};
 use super::selection::Sizes;
 use super::trial::TrialEntry;
 use super::workers::Work;
+use super::writing::Writing;
 use super::{Caller, Edge};
 use crate::dispatch::{self, Harmless, Prediction, RowCounts};
-
-/// A response that takes longer than this to write is large work.
-const SMALL_WRITING: Duration = Duration::from_millis(5);
-/// A partial answer leaves only when its last row is given up on, and is lost if we are slow just then.
-/// So its rows are given up on sooner, by one part in this many of its time.
-pub(super) const PARTIAL_MARGIN: u32 = 32;
 
 /// When to stop waiting for dispatching that is behind. A timer fires late, so this is before the
 /// `deadline`. But dispatching may answer until a 32nd of the time is left, so it is well after that.
@@ -82,24 +77,33 @@ impl Edge {
         }
         let deadline = caller.arrived + self.timeout_for(&request, caller);
         caller.due.set(deadline);
-        let is_hopeless = deadline <= Instant::now() + TIMER_SLACK;
-        request.target.on_trial.iter_mut().for_each(|on_trial| on_trial.is_hopeless = is_hopeless);
         let name = || self.access.name_of(caller.tenant);
         caller.entry.set_background(request.options.priority == Priority::BACKGROUND);
         caller.entry.is_for(&request.target.bundle, request.rows.len(), caller.tenant, name);
-        request.hold(&self.memory_of(caller.tenant), body)?;
-        let mirrored = self.draw_for_mirror(&mut request);
-        let harmless = mirrored.as_ref().map(FirstRow::harmless);
+        let mut on_trial = request.target.on_trial.take();
+        on_trial.iter_mut().for_each(|it| it.begin(deadline));
+        let mut mirrored = None;
         let answering = async {
-            let mut footprint = Footprint::of(&request, self, caller.tenant);
+            request.hold(&self.memory_of(caller.tenant), body)?;
+            mirrored = on_trial.as_mut().and_then(|it| self.draw_for_mirror(it, &request));
+            let mut footprint = Footprint::of(&mut request, self, caller.tenant);
             if request.is_photos {
-                footprint.check_decoding(request.bytes())?;
-                Box::pin(self.prepare_photos(&mut request, caller, deadline)).await?;
+                // An album's memory has been checked as a whole.
+                if request.shared.is_none() {
+                    footprint.check_decoding(request.bytes())?;
+                }
+                let on_trial = on_trial.as_deref_mut();
+                Box::pin(self.prepare_photos(&mut request, on_trial, caller, deadline)).await?;
             }
-            self.infer(request, footprint, (caller, deadline), harmless, write).await
+            let harmless = mirrored.as_ref().map(FirstRow::harmless);
+            self.infer(request, footprint, (caller, deadline), (&mut on_trial, harmless), write)
+                .await
         };
         let outcome = timeout_at(last_call(Instant::now(), deadline).into(), answering).await;
         let outcome = outcome.unwrap_or_else(|_| Err(Error::too_late("dispatched")));
+        if let (Some(on_trial), Err(error)) = (&mut on_trial, &outcome) {
+            on_trial.fail(error);
+        }
         if let (Some(row), Err(Error { cause: Cause::SlowModel, .. })) = (mirrored, &outcome) {
             self.mirror.compare_missed(row);
         }
@@ -112,71 +116,50 @@ impl Edge {
         mut request: Request,
         mut footprint: Footprint,
         (caller, deadline): (&Caller, Instant),
-        harmless: Option<Harmless>,
+        (on_trial, harmless): (&mut Option<Box<TrialEntry>>, Option<Harmless>),
         write: impl FnOnce(Reply) -> T + Send + 'static,
     ) -> Result<T, Error> {
-        let (manifest, count) = (request.target.bundle.manifest(), request.rows.len());
-        let least = Sizes::least(manifest, count);
-        footprint.reserve(request.selection.bytes(manifest, &least).max(least.bytes()))?;
-        let mut writing = request.selection.time_to_write(&Sizes::guessed(manifest, count));
-        let mut due = deadline - writing.map_or(Duration::ZERO, |writing| writing + TIMER_SLACK);
-        if request.options.allow_partial && count > 1 {
-            due -= (deadline - caller.arrived) / PARTIAL_MARGIN;
-        }
+        footprint.reserve(request.output_bytes())?;
+        let (mut writing, count) = (request.writing(), request.rows.len());
+        let may_be_partial = request.options.allow_partial && count > 1;
+        let due = deadline - writing.margin(deadline - caller.arrived, may_be_partial);
         caller.shed(deadline)?;
         if due <= Instant::now() {
             return Err(caller.too_late("read", deadline));
         }
         caller.proxy_call.as_ref().inspect(|proxy_call| proxy_call.set_deadline(deadline));
-        let mut on_trial = request.target.on_trial.take();
         on_trial.iter_mut().for_each(|it| it.note_sent(due));
-        let rows = async {
-            loop {
-                match self.ask(&request, &mut footprint, (caller, due), &harmless).await? {
-                    Some(rows) => return Ok::<_, Error>(rows),
-                    None => Box::pin(self.decode_returned(&mut request, caller, deadline)).await?,
-                }
+        let rows = loop {
+            match self.ask(&request, &mut footprint, (caller, due), &harmless).await? {
+                Some(rows) => break rows,
+                None => Box::pin(self.decode_returned(&mut request, caller, deadline)).await?,
             }
         };
-        let rows = rows.await.inspect_err(|_| on_trial.iter_mut().for_each(|it| it.turn_away()))?;
         let manifest = request.target.bundle.manifest();
         if !manifest.other_outputs.is_empty() {
             let outputs = rows.iter().flatten().map(|it| &it.scores);
             let sizes = Sizes::of(&request.target.bundle, outputs, count);
             footprint.reserve(request.selection.bytes(manifest, &sizes))?;
-            writing = request.selection.time_to_write(&sizes);
+            writing = Writing(request.selection.time_to_write(&sizes));
         }
         let lease = footprint.lease;
-        if let Some(on_trial) = &mut on_trial {
+        if let Some(on_trial) = on_trial {
             self.compare_versions(on_trial, &request, &rows, due - caller.arrived);
         }
         let counts = RowCounts::of(&rows);
         let explain = |error| self.access.explain(caller.tenant, error);
-        let Some(writing) = writing.filter(|_| rows.iter().any(Result::is_ok)) else {
+        let is_answered = rows.iter().any(Result::is_ok);
+        let write = move || Reply::new(request, rows, lease).map(write);
+        let response = if is_answered && writing.needs_worker() {
+            self.write_apart(writing, caller.tenant, deadline, write).await?
+        } else {
             // An answer for a proxy gets no last look here.
-            if rows.iter().any(Result::is_ok) {
-                caller
-                    .due
-                    .check()
-                    .inspect_err(|_| on_trial.iter_mut().for_each(|it| it.spoil()))?;
+            if is_answered {
+                caller.due.check()?;
             }
-            let response = Reply::new(request, rows, lease).map(write);
-            return caller.count(counts, response, on_trial).map_err(explain);
+            write()
         };
-
-        let work = if writing <= SMALL_WRITING { Work::Tensor } else { Work::LargeTensor };
-        let job = move || Ok(Reply::new(request, rows, lease).map(write));
-        match Box::pin(self.workers.run(work, caller.tenant, deadline, job)).await {
-            // We may have been paused since the worker finished.
-            Ok(response) if Instant::now() < deadline => {
-                caller.count(counts, response, on_trial).map_err(explain)
-            }
-            _ => {
-                on_trial.iter_mut().for_each(|it| it.spoil());
-                Err(Error::too_late("answered in JSON, which is slower than binary")
-                    .because(Cause::Decoding))
-            }
-        }
+        caller.count(counts, response, on_trial.take()).map_err(explain)
     }
 
     /// Only running the model shows how large its outputs are, so they are counted as they come.

@@ -251,7 +251,7 @@ fn row_from_tensor(old: &Bundle, new: Arc<Bundle>, row: &[u8]) -> Option<Bytes> 
     }
     let tensor = Images::Tensor(1, was.tensor(row).into_owned().into());
     let new = Target { bundle: new, defaults: Default::default(), on_trial: None, intake: None };
-    Request::new(new, None, Options::default(), Selection::nothing(), tensor).ok()?.rows.pop()
+    Request::new(new, None, Options::default(), Selection::labels(0), tensor).ok()?.rows.pop()
 }
 
 /// Whether they are embeddings that differ no more than quantising makes them.
@@ -286,15 +286,16 @@ fn agree((old, first): (&Bundle, &Output), (new, second): (&Bundle, &Output)) ->
 
 impl Edge {
     /// Decides whether to mirror a request, while it still has its client's photos.
-    pub(super) fn draw_for_mirror(&self, request: &mut Request) -> Option<FirstRow> {
-        let mut on_trial = request.target.on_trial.take()?;
+    pub(super) fn draw_for_mirror(
+        &self,
+        on_trial: &mut TrialEntry,
+        request: &Request,
+    ) -> Option<FirstRow> {
         if rand::random_bool(on_trial.mirror_share) {
             let sample = self.mirror.sample(request, on_trial.new.clone(), on_trial.trial.clone());
             on_trial.sample = sample.map(Box::new);
         }
-        let first_row = on_trial.sample.as_ref().and_then(|it| it.first_row(request));
-        request.target.on_trial = Some(on_trial);
-        first_row
+        on_trial.sample.as_ref()?.first_row(request)
     }
 
     /// Takes note of how a batch ended that was given `allowed` to run.

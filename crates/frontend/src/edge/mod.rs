@@ -38,8 +38,10 @@ mod several;
 mod slowness;
 mod tensors;
 mod trial;
+mod turns;
 mod unsupported;
 mod workers;
+mod writing;
 
 use std::collections::HashMap;
 use std::io;

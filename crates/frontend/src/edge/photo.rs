@@ -8,6 +8,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use futures::future::OptionFuture;
 use futures::{StreamExt, TryStreamExt, stream};
 use tailcut_bundle::Bundle;
 use tailcut_core::Digest;
@@ -21,6 +22,7 @@ use tokio::time::timeout_at;
 use super::pixels::Need;
 use super::request::{Request, Rows, Shared};
 use super::settings::cores;
+use super::trial::TrialEntry;
 use super::workers::{Work, busy};
 use super::{Caller, Edge, Settings};
 
@@ -72,7 +74,7 @@ impl Shared {
         let is_alike = |it: &&(Arc<Bundle>, _)| {
             own.view(&it.0.manifest().input).is_ok_and(|it| it.decodes_like(&own) && fits(&it))
         };
-        let alike = Vec::from_iter(self.0.iter().filter(is_alike));
+        let alike = Vec::from_iter(self.decodings.iter().filter(is_alike));
         Ok((alike.iter().map(|it| it.0.clone()).collect(), alike.first().map(|it| &it.1)))
     }
 }
@@ -90,6 +92,7 @@ impl Edge {
         Request { target, options, shared, .. }: &Request,
         files: Vec<Bytes>,
         (places, rows): (&[usize], usize),
+        on_trial: Option<&mut TrialEntry>,
         caller: &Caller,
         deadline: Instant,
     ) -> Result<Vec<Bytes>, Error> {
@@ -155,9 +158,6 @@ impl Edge {
         let is_live = options.priority != Priority::BACKGROUND;
         let decode_for_all = async |index: usize, file: Bytes| {
             let (takes, end_by) = (times[index], deadline - kept);
-            let room = self.pixels.take(caller.tenant, is_live, needs[index]);
-            let room = timeout_at((end_by - 2 * takes - TIMER_SLACK).into(), room).await;
-            let room = room.map_err(|_| busy())?;
             let work = match needs[index] {
                 _ if !is_live => Work::BackgroundPhoto,
                 Need { is_original: true, has_tiles: true, .. } => Work::TiledOriginal,
@@ -167,6 +167,12 @@ impl Edge {
                 _ if takes > LARGE => Work::LargePhoto,
                 _ => Work::Photo,
             };
+            let turn = OptionFuture::from(shared.as_ref().map(|it| it.take_turn(work)));
+            let turn = timeout_at((end_by - takes - TIMER_SLACK).into(), turn).await;
+            let _turn = turn.map_err(|_| too_late())?;
+            let room = self.pixels.take(caller.tenant, is_live, needs[index]);
+            let room = timeout_at((end_by - 2 * takes - TIMER_SLACK).into(), room).await;
+            let room = room.map_err(|_| busy())?;
             // Bands take more CPU in all, so they are only for cores that no other photo wants.
             let idle = if is_live { cores().saturating_sub(2 * self.workers.photos()) } else { 1 };
             // One that could not finish on busy cores anyway keeps off them, unless background work
@@ -209,6 +215,14 @@ impl Edge {
         };
 
         if decoding + kept + TIMER_SLACK > timeout {
+            if let Some(on_trial) = on_trial {
+                let (other, left) = (on_trial.other_than(bundle), timeout.saturating_sub(decoding));
+                let least = self.dispatcher.least_times(other.digest(), left).await;
+                let least = least.unwrap_or_default();
+                if left < if options.exact_only { least.exact } else { least.any } + TIMER_SLACK {
+                    on_trial.turn_away();
+                }
+            }
             return Err(too_slow());
         }
         // Half of the model's runs beat its usual time, and more once a crowded spell is over. So a

@@ -10,12 +10,15 @@ use tailcut_core::Digest;
 use tailcut_core::frontend::Priority;
 use tailcut_fleet::Defaults;
 use tailcut_transport::error::{Error, Reason};
-use tailcut_transport::memory::Memory;
-use tokio::sync::OnceCell;
+use tailcut_transport::memory::{Lease, Memory};
+use tokio::sync::{OnceCell, OwnedSemaphorePermit};
 
 use super::options::Options;
-use super::selection::Selection;
+use super::selection::{Selection, Sizes};
 use super::trial::TrialEntry;
+use super::turns::Turns;
+use super::workers::Work;
+use super::writing::Writing;
 use crate::catalog::Model;
 
 /// On the scale where pixels are 0 to 255. It lets another normalisation pass, but not garbage.
@@ -23,7 +26,8 @@ const WILDEST_PIXEL: f32 = 2048.0;
 /// An id is kept while its query lives, and is written to the audit log.
 const MAX_ID_BYTES: usize = 256;
 
-/// The version that a request is given.
+/// The version that a request is given. Each of an album's photos has a clone.
+#[derive(Clone)]
 pub struct Target {
     pub bundle: Arc<Bundle>,
     /// What holds unless the request says otherwise.
@@ -63,18 +67,34 @@ pub struct Request {
     pub rows: Vec<Bytes>,
     /// Its rows are still files, which must be decoded.
     pub is_photos: bool,
-    /// Its photo is for other models too.
+    /// It is one photo and model of a larger request.
     pub shared: Option<Arc<Shared>>,
+    /// Its part of the memory that the larger request has for outputs.
+    pub set_aside: Option<Lease>,
 }
 
-/// One photo for several models. Those that decode it alike have the rows of one decoding.
-pub struct Shared(pub Vec<(Arc<Bundle>, Rows)>);
+/// One photo of an album, or for several models.
+pub struct Shared {
+    /// Models that decode it alike have the rows of one decoding.
+    pub decodings: Vec<(Arc<Bundle>, Rows)>,
+    turns: Arc<Turns>,
+    /// Its rows last as long as this does.
+    holds_rows: OnceCell<OwnedSemaphorePermit>,
+}
 
 pub type Rows = OnceCell<Vec<Bytes>>;
 
 impl Shared {
-    pub fn new(bundles: impl Iterator<Item = Arc<Bundle>>) -> Self {
-        Self(bundles.map(|bundle| (bundle, OnceCell::new())).collect())
+    pub fn new(bundles: impl Iterator<Item = Arc<Bundle>>, turns: Arc<Turns>) -> Self {
+        let decodings = bundles.map(|bundle| (bundle, OnceCell::new())).collect();
+        Self { decodings, turns, holds_rows: OnceCell::new() }
+    }
+
+    /// Waits until its album may have one more photo decoded as this `work`.
+    pub async fn take_turn(&self, work: Work) -> OwnedSemaphorePermit {
+        // In this order, since a photo that holds rows may need another turn before it frees them.
+        self.holds_rows.get_or_init(|| self.turns.to_hold_rows()).await;
+        self.turns.to_decode(work).await
     }
 }
 
@@ -136,7 +156,7 @@ impl Request {
             rows.iter().map(|row| if is_photos { spec.size().values() } else { row.len() });
         check_fits_a_job(longest.max().unwrap_or(0))?;
         let id = id.filter(|id| !id.is_empty()).map(Arc::from);
-        Ok(Self { target, id, options, selection, rows, is_photos, shared: None })
+        Ok(Self { target, id, options, selection, rows, is_photos, shared: None, set_aside: None })
     }
 
     /// Counts the rows against `memory`, unless they are part of `body`, which is counted already.
@@ -151,6 +171,27 @@ impl Request {
 
     pub fn bytes(&self) -> usize {
         self.rows.iter().map(Bytes::len).sum()
+    }
+
+    /// What its rows take as the model reads them.
+    pub fn input_bytes(&self) -> usize {
+        match self.is_photos {
+            true => self.rows.len() * self.target.bundle.manifest().input.size().values(),
+            false => self.bytes(),
+        }
+    }
+
+    /// The least that its outputs take, or its response if that is more.
+    pub fn output_bytes(&self) -> usize {
+        let manifest = self.target.bundle.manifest();
+        let least = Sizes::least(manifest, self.rows.len());
+        self.selection.bytes(manifest, &least).max(least.bytes())
+    }
+
+    /// A guess, until the model has shown how large its outputs are.
+    pub fn writing(&self) -> Writing {
+        let sizes = Sizes::guessed(self.target.bundle.manifest(), self.rows.len());
+        Writing(self.selection.time_to_write(&sizes))
     }
 
     pub fn inputs(&self) -> impl Iterator<Item = Input> {

@@ -6,8 +6,6 @@ use tailcut_bundle::others::{ANY_SIZE, Element, MAX_OUTPUT_BYTES};
 use tailcut_bundle::{Bundle, Manifest, Output};
 use tailcut_transport::error::Error;
 
-/// Up to this long, a response is written on the runtime's thread.
-const LIGHT_WRITING: Duration = Duration::from_micros(400);
 // Generous estimates of the time to write one value.
 const TO_PRINT: Duration = Duration::from_nanos(100);
 const TO_RANK: Duration = Duration::from_nanos(20);
@@ -34,6 +32,7 @@ pub enum Source {
     Other(usize),
 }
 
+#[derive(Clone, Copy)]
 pub struct Wanted {
     pub source: Source,
     pub binary: bool,
@@ -42,6 +41,8 @@ pub struct Wanted {
 
 pub struct Selection {
     pub outputs: Vec<Wanted>,
+    /// How many of the best classes are given as labels, apart from any tensor.
+    labels: usize,
     is_by_name: bool,
 }
 
@@ -79,12 +80,18 @@ impl Selection {
                 classes: 0,
             }));
         }
-        Ok(Self { outputs, is_by_name })
+        Ok(Self { outputs, labels: 0, is_by_name })
     }
 
-    /// No tensor at all, for a response that is made from the scores in another way.
-    pub fn nothing() -> Self {
-        Self { outputs: Vec::new(), is_by_name: false }
+    /// No tensor at all, but so many of the best classes.
+    pub fn labels(labels: usize) -> Self {
+        Self { outputs: Vec::new(), labels, is_by_name: false }
+    }
+
+    /// All that the response has. Labels take as long to write as Triton's classes do.
+    fn written(&self) -> impl Iterator<Item = Wanted> {
+        let labels = Wanted { source: Source::Scores, binary: false, classes: self.labels };
+        self.outputs.iter().copied().chain((self.labels > 0).then_some(labels))
     }
 
     /// Whether it names an output that no reconstruction has.
@@ -92,9 +99,9 @@ impl Selection {
         self.is_by_name && self.outputs.iter().any(|wanted| wanted.source != Source::Scores)
     }
 
-    /// The time to set aside for writing the response, if it is enough to need a worker.
-    pub fn time_to_write(&self, sizes: &Sizes) -> Option<Duration> {
-        let time = |&Wanted { source, binary, classes }: &Wanted| {
+    /// The time to set aside for writing the response.
+    pub fn time_to_write(&self, sizes: &Sizes) -> Duration {
+        let time = |Wanted { source, binary, classes }| {
             let values = sizes.row_of(source).values;
             match (classes, binary) {
                 (0, true) => TO_COPY * values as u32,
@@ -102,13 +109,12 @@ impl Selection {
                 _ => TO_RANK * values as u32 + TO_NAME * classes.min(values) as u32,
             }
         };
-        let time = self.outputs.iter().map(time).sum::<Duration>() * sizes.rows as u32;
-        (time > LIGHT_WRITING).then_some(time)
+        self.written().map(time).sum::<Duration>() * sizes.rows as u32
     }
 
     /// About how long the response is.
     pub fn bytes(&self, manifest: &Manifest, sizes: &Sizes) -> usize {
-        let bytes = |&Wanted { source, binary, classes }: &Wanted| {
+        let bytes = |Wanted { source, binary, classes }| {
             let Size { values, bytes } = sizes.row_of(source);
             match source.datatype(manifest) {
                 _ if classes > 0 => NAMED_BYTES * classes.min(values),
@@ -118,7 +124,7 @@ impl Selection {
                 _ => bytes + 3 * values,
             }
         };
-        self.outputs.iter().map(bytes).sum::<usize>() * sizes.rows
+        self.written().map(bytes).sum::<usize>() * sizes.rows
     }
 }
 

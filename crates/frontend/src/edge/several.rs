@@ -1,17 +1,25 @@
 //! One upload for several models, or of several photos. Each photo is a request of its own for each
-//! model, and a photo's requests share its decoding.
+//! model, so that none waits for another's decoding, and a photo's requests share its decoding.
+//!
+//! Together they are held to what a batch is: they have one [`Footprint`], one count in a trial and
+//! one [`Writing`] of their response, and take [`Turns`] at the decoding queues.
 
 use std::cmp::Reverse;
+use std::iter::repeat_n;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tailcut_transport::error::{Error, Reason};
+use tailcut_transport::memory::Lease;
 use tailcut_transport::models::{Listed, MOST_MODELS, models_in};
 
-use super::infer::PARTIAL_MARGIN;
+use super::footprint::Footprint;
 use super::reply::Reply;
 use super::request::{Request, Shared, Target};
+use super::turns::Turns;
+use super::writing::Writing;
 use super::{Caller, Edge};
 use crate::dispatch::Entry;
 
@@ -29,77 +37,123 @@ pub fn listed(list: &str) -> Result<Vec<Listed<'_>>, Error> {
     Ok(models)
 }
 
+/// The first photo's outcome for each model, then the second's, and so on.
+pub type Outcomes = Vec<Result<Reply, Error>>;
+
+/// One photo for one model.
+struct Part {
+    /// As [`Caller::part`].
+    number: usize,
+    /// Its model may still be loading.
+    request: Result<Request, Error>,
+}
+
 impl Edge {
-    /// The first photo's outcome for each model, then the second's, and so on. `prepare` gives the
-    /// request for a model's name and a photo's number, and what writes its reply.
-    pub(super) async fn answer_several<T, W>(
+    /// `prepare` gives the request for a model's name and a photo's number. `write` makes the response,
+    /// which must keep the lease.
+    pub(super) async fn answer_several<T: Send + 'static>(
         &self,
         models: &[Listed<'_>],
         photos: usize,
         caller: &mut Caller,
-        prepare: impl Fn(&str, Target, usize) -> Result<(Request, W), Error>,
-    ) -> Result<Vec<Result<T, Error>>, Error>
-    where
-        T: Send + 'static,
-        W: FnOnce(Reply) -> T + Send + 'static,
-    {
-        let mut versions = Vec::from_iter((0..models.len()).map(|it| caller.earlier_bundle(it)));
+        prepare: impl Fn(&str, Target, usize) -> Result<Request, Error>,
+        write: impl FnOnce(Outcomes, Lease) -> T + Send + 'static,
+    ) -> Result<T, Error> {
+        let mut parts = self.split(models, photos, caller, prepare)?;
+        let mut requests = Vec::from_iter(parts.iter_mut().flat_map(|it| &mut it.request));
+        let Some(allowed) = requests.iter().map(|it| self.timeout_for(it, caller)).max() else {
+            let lease = self.memory_of(caller.tenant).lease();
+            return Ok(write(self.answer_parts(parts, Duration::ZERO, caller).await, lease));
+        };
+        caller.count_from_upload();
+        let deadline = caller.arrived + allowed;
+        caller.due.set(deadline);
+        caller.proxy_call.as_ref().inspect(|it| it.set_deadline(deadline));
+
+        let (count, first) = (photos * models.len(), &requests[0].target.bundle.clone());
+        let (footprint, decoded_at_once) =
+            Footprint::of_album(&mut requests, photos, self, caller.tenant).inspect_err(|_| {
+                caller
+                    .entry
+                    .is_for(first, count, caller.tenant, || self.access.name_of(caller.tenant));
+            })?;
+        let turns = Turns::new(self.settings.threads_for_photos(), decoded_at_once);
+        let writing: Writing = requests.iter().map(|it| it.writing()).sum();
+        let each = requests.len() / photos;
+        for requests in requests.chunks_mut(each) {
+            let bundles = requests.iter().map(|it| it.target.bundle.clone());
+            let shared = Arc::new(Shared::new(bundles, turns.clone()));
+            requests.iter_mut().for_each(|it| it.shared = Some(shared.clone()));
+        }
+
+        let most = allowed.saturating_sub(writing.margin(allowed, count > 1));
+        let mut outcomes = self.answer_parts(parts, most, caller).await;
+        let mut lease = footprint.lease;
+        outcomes.iter_mut().flatten().for_each(|it| lease.take_back(&mut it.lease));
+        if !writing.needs_worker() || outcomes.iter().all(Result::is_err) {
+            return Ok(write(outcomes, lease));
+        }
+        let response =
+            self.write_apart(writing, caller.tenant, deadline, || write(outcomes, lease));
+        response.await.inspect_err(|error| caller.due.has_left(Some(error)))
+    }
+
+    /// All photos get one version of each model, as the rows of a batch do.
+    fn split(
+        &self,
+        models: &[Listed<'_>],
+        photos: usize,
+        caller: &Caller,
+        prepare: impl Fn(&str, Target, usize) -> Result<Request, Error>,
+    ) -> Result<Vec<Part>, Error> {
         let mut parts = Vec::new();
-        for photo in 0..photos {
-            let mut own = Vec::new();
-            for (index, listed) in models.iter().enumerate() {
-                let target = self.target(listed.model, listed.version, versions[index]);
-                // All photos get the first one's version, as the rows of a batch do.
-                versions[index] = target.as_ref().ok().map(|it| it.bundle.digest());
-                let request = match target.and_then(|it| prepare(listed.name, it, photo)) {
+        for (index, listed) in models.iter().enumerate() {
+            let target =
+                match self.target(listed.model, listed.version, caller.earlier_bundle(index)) {
                     // A mistake is the whole request's. A model that is still loading is not.
                     Err(error) if !matches!(error.reason, Reason::Refused(_)) => return Err(error),
-                    request => request,
+                    target => target,
                 };
-                let timeout = request.as_ref().ok().map(|(it, _)| self.timeout_for(it, caller));
-                own.push((timeout, photo * MOST_MODELS + index, request));
+            for (photo, target) in repeat_n(target, photos).enumerate() {
+                let request = match target {
+                    Ok(target) => Ok(prepare(listed.name, target, photo)?),
+                    Err(refusal) => Err(refusal),
+                };
+                parts.push(Part { number: photo * MOST_MODELS + index, request });
             }
-            // The first to need the pixels decodes them, so let that be one with time for it.
-            own.sort_by_key(|&(timeout, ..)| Reverse(timeout));
-            let requests = own.iter().filter_map(|(.., request)| request.as_ref().ok());
-            let shared = Arc::new(Shared::new(requests.map(|(it, _)| it.target.bundle.clone())));
-            for (request, _) in own.iter_mut().flat_map(|(.., request)| request) {
-                request.shared = Some(shared.clone());
-            }
-            parts.extend(own);
         }
-        // It holds the photos, which are freed once they have been decoded.
-        drop(prepare);
+        // The first to need a photo's pixels decodes them, so let that be one with time for it.
+        parts.sort_by_key(|Part { number, request }| {
+            let timeout = request.as_ref().ok().map(|it| self.timeout_for(it, caller));
+            (number / MOST_MODELS, Reverse(timeout))
+        });
+        Ok(parts)
+    }
 
-        let longest = parts[0].0.unwrap_or(self.settings.deadline());
-        caller.count_from_upload();
-        caller.due.set(caller.arrived + longest);
-        caller.proxy_call.as_ref().inspect(|it| it.set_deadline(caller.arrived + longest));
-        // The others' answers must not be lost by waiting for one that is given up on.
-        let most = if parts.len() > 1 { longest - longest / PARTIAL_MARGIN } else { longest };
-
+    /// No part is allowed longer than `most`.
+    async fn answer_parts(&self, parts: Vec<Part>, most: Duration, caller: &Caller) -> Outcomes {
         let (mut asked, mut outcomes) = (FuturesUnordered::new(), Vec::new());
-        for (timeout, part, request) in parts {
+        for Part { number, request } in parts {
             // A photo begins by reading its header, so other requests get a turn before the next.
-            if part >= MOST_MODELS {
+            if number >= MOST_MODELS {
                 outcomes.extend(asked.next().now_or_never().flatten());
                 tokio::task::yield_now().await;
             }
-            let caller = caller.for_part(part, self);
-            let mut caller = Caller { timeout: timeout.map(|it| it.min(most)), ..caller };
+            let timeout = request.as_ref().ok().map(|it| self.timeout_for(it, caller).min(most));
+            let mut caller = Caller { timeout, ..caller.for_part(number, self) };
             asked.push(async move {
                 let (entry, due) = (caller.entry.clone(), caller.due.clone());
                 let answer = async {
-                    let (request, write) = request?;
+                    let request = request?;
                     let file = request.rows[0].clone();
-                    self.answer(request, file, &mut caller, write).await
+                    self.answer(request, file, &mut caller, |reply| reply).await
                 };
-                (part, answer.await.map_err(|it| entry.failed(due.explain(it))))
+                (number, answer.await.map_err(|it| entry.failed(due.explain(it))))
             });
         }
         outcomes.extend(asked.collect::<Vec<_>>().await);
-        outcomes.sort_by_key(|&(part, _)| part);
-        Ok(outcomes.into_iter().map(|(_, outcome)| outcome).collect())
+        outcomes.sort_by_key(|&(number, _)| number);
+        outcomes.into_iter().map(|(_, outcome)| outcome).collect()
     }
 }
 

@@ -1,13 +1,15 @@
 //! Compares two versions on real traffic: what a request carries during a trial, and how it is counted.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tailcut_bundle::{Bundle, Manifest};
-use tailcut_core::frontend::{Priority, Refusal};
+use tailcut_core::frontend::{Cause, Priority, Refusal};
 use tailcut_fleet::Served;
 use tailcut_fleet::rollout::{Ending, Ticket, Trial};
+use tailcut_transport::TIMER_SLACK;
+use tailcut_transport::error::{Error, Reason};
 use tokio::sync::OwnedSemaphorePermit;
 
 /// Goes with a request that was given its version during a trial. However that request ends, it is
@@ -15,18 +17,27 @@ use tokio::sync::OwnedSemaphorePermit;
 /// Only one that both versions would have turned away says nothing of the canary.
 pub struct TrialEntry {
     /// No version could have answered in its time.
-    pub is_hopeless: bool,
+    is_hopeless: bool,
     pub trial: Arc<Trial>,
     /// `None` if the request named the new version. Then only the time of its answer is noted.
-    ticket: Option<Ticket>,
+    count: Option<Arc<Count>>,
     old: Arc<Bundle>,
     pub new: Arc<Bundle>,
     pub mirror_share: f64,
     pub sample: Option<Box<Sample>>,
-    /// When its rows became queries, and the time that they had.
+    /// When it was found to be sound, or later when its rows became queries, and the time that it had then.
     pub sent: Option<(Instant, Duration)>,
     /// Set once its rows have all ended.
     pub ending: Option<Ending>,
+}
+
+/// One request's place in a trial's counts. An album's photos share it, as a batch's rows do: they are
+/// missed together, so to count each would make one stall look like a bad version.
+struct Count {
+    trial: Arc<Trial>,
+    ticket: Ticket,
+    /// The worst so far.
+    ending: Mutex<Ending>,
 }
 
 /// A request that has been drawn for mirroring.
@@ -54,9 +65,13 @@ impl TrialEntry {
         if is_named && !is_canary {
             return None;
         }
+        let count = || {
+            let ticket = trial.open_request(is_canary);
+            Arc::new(Count { trial: trial.clone(), ticket, ending: Ending::Void.into() })
+        };
         Some(Box::new(Self {
             is_hopeless: false,
-            ticket: (!is_named).then(|| trial.open_request(is_canary)),
+            count: (!is_named).then(count),
             mirror_share: if is_named || trial.is_paused() { 0.0 } else { served.mirror_share },
             trial,
             old: served.default.clone(),
@@ -65,6 +80,19 @@ impl TrialEntry {
             sent: None,
             ending: None,
         }))
+    }
+
+    /// The version that it was not given.
+    pub fn other_than(&self, bundle: &Bundle) -> &Bundle {
+        if bundle.digest() == self.new.digest() { &self.old } else { &self.new }
+    }
+
+    /// It has been parsed. From now on a refusal counts against its version, even before dispatch.
+    pub fn begin(&mut self, deadline: Instant) {
+        self.is_hopeless = deadline <= Instant::now() + TIMER_SLACK;
+        if !self.is_hopeless {
+            self.note_sent(deadline);
+        }
     }
 
     /// Its rows are about to become queries, which are `due` then.
@@ -80,9 +108,30 @@ impl TrialEntry {
         }
     }
 
-    /// For a request whose outputs found no room. It counts as one that was turned away at once.
+    /// For a request that gets this `error` in place of an answer.
+    pub fn fail(&mut self, error: &Error) {
+        match (self.ending, self.sent, error.reason) {
+            (Some(_), ..) => self.spoil(),
+            (None, Some((_, allowed)), Reason::Refused(refusal))
+                if error.cause != Cause::Client =>
+            {
+                self.ending = Some(Ending::Missed { refusal, allowed });
+            }
+            _ => self.turn_away(),
+        }
+    }
+
+    /// It counts as one that was turned away at once, which a like version would have done too.
     pub fn turn_away(&mut self) {
         self.sent = None;
+    }
+}
+
+/// For another photo of its album, before any has begun.
+impl Clone for TrialEntry {
+    fn clone(&self) -> Self {
+        let (trial, count) = (self.trial.clone(), self.count.clone());
+        Self { trial, count, old: self.old.clone(), new: self.new.clone(), sample: None, ..*self }
     }
 }
 
@@ -97,11 +146,30 @@ impl Drop for TrialEntry {
             (None, None) if self.is_hopeless || is_alike() => Ending::Void,
             (None, None) => missed(Duration::MAX),
         };
-        match (self.ticket, ending) {
-            (Some(ticket), _) => self.trial.end_request(ticket, ending),
+        match (&self.count, ending) {
+            (Some(count), _) => count.add(ending),
             (None, Ending::Answered { took }) => self.trial.note_named_answer(took),
             (None, _) => {}
         }
+    }
+}
+
+impl Count {
+    fn add(&self, ending: Ending) {
+        // The trial leaves out a miss that had less time than an answer took, which must hide no other.
+        let badness = |it: &Ending| match *it {
+            Ending::Void => (0, Duration::ZERO),
+            Ending::Answered { took } => (1, Duration::MAX - took),
+            Ending::Missed { allowed, .. } => (2, allowed),
+        };
+        let worst = &mut *self.ending.lock().unwrap();
+        *worst = std::cmp::max_by_key(*worst, ending, badness);
+    }
+}
+
+impl Drop for Count {
+    fn drop(&mut self) {
+        self.trial.end_request(self.ticket, *self.ending.get_mut().unwrap());
     }
 }
 

@@ -173,6 +173,18 @@ impl Lease {
         Ok(())
     }
 
+    /// Gives up to so many of its bytes a lease of their own.
+    pub fn split_off(&mut self, bytes: usize) -> Self {
+        let bytes = bytes.min(self.bytes);
+        self.bytes -= bytes;
+        Self { memory: self.memory.clone(), bytes, account: self.account }
+    }
+
+    /// Takes back all that a `part` has, which was [split off](Self::split_off) from it.
+    pub fn take_back(&mut self, part: &mut Self) {
+        self.bytes += std::mem::take(&mut part.bytes);
+    }
+
     /// Fails for a body that would find no room even alone, and so is not worth sending again.
     pub fn could_hold(&self, bytes: usize) -> Result<(), Error> {
         if bytes <= self.memory.whole.as_ref().unwrap_or(&self.memory).most_alone(false) {

@@ -12,6 +12,7 @@ use tailcut_transport::grpc::proto::{
 };
 use tailcut_transport::grpc::{Peeked, peek};
 use tailcut_transport::memory::Lease;
+use tailcut_transport::models::models_in;
 
 use super::{LIGHT_BYTES, census, decode, given, several, usual_timeout};
 use crate::edge::http::LIGHT_BODY_BYTES;
@@ -21,6 +22,7 @@ use crate::edge::request::{
     Declared, Images, Request, Target, count_rows, only_input, split_photos,
 };
 use crate::edge::selection::{Asked, Selection};
+use crate::edge::several::Outcomes;
 use crate::edge::unsupported;
 use crate::edge::workers::Work;
 use crate::edge::{Caller, Edge};
@@ -79,14 +81,14 @@ pub(super) async fn answer(
             drop(message);
             several::check(&asked)?;
             let (list, id) = (std::mem::take(&mut asked.model_name), asked.id.clone());
-            let prepare =
-                move |name: &str, target, _| Ok((request(name, target, &asked, 1)?, response));
-            let memory = edge.memory_of(caller.tenant);
-            let models = crate::edge::several::listed(&list)?;
-            let outcomes = Box::pin(edge.answer_several(&models, 1, caller, prepare)).await?;
-            let outcomes = outcomes.into_iter().map(|it| it.map(|it| it.0));
-            let outcomes = models.iter().map(|it| it.name).zip(outcomes);
-            Ok(memory.lease().end_with(encode(several::merge(&list, id, outcomes)?)))
+            let prepare = move |name: &str, target, _| request(name, target, &asked, 1);
+            let (models, names) = (crate::edge::several::listed(&list)?, list.clone());
+            let write = move |outcomes: Outcomes, lease: Lease| {
+                let outcomes = outcomes.into_iter().map(|it| it.map(|it| response(it).0));
+                let outcomes = models_in(&names).map(|it| it.name).zip(outcomes);
+                Ok(lease.end_with(encode(several::merge(&names, id, outcomes)?)))
+            };
+            Box::pin(edge.answer_several(&models, 1, caller, prepare, write)).await?
         }
     }
 }

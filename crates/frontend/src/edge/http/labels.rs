@@ -24,11 +24,11 @@ pub struct Labels<'a> {
     why_no_scores: Option<&'static str>,
 }
 
-pub fn select(manifest: &Manifest) -> Result<Selection, Error> {
+pub fn select(manifest: &Manifest, top: usize) -> Result<Selection, Error> {
     if manifest.output.is_absent() {
         return Err(lacks("class scores, so no labels", manifest));
     }
-    Ok(Selection::nothing())
+    Ok(Selection::labels(top))
 }
 
 /// For a model that does not give `what` a route returns. It names only routes that would answer.

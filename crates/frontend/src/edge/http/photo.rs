@@ -3,17 +3,19 @@
 use bytes::Bytes;
 use hyper::StatusCode;
 use hyper::http::request::Parts;
-use serde::Serialize;
-use serde_json::value::to_raw_value;
+use serde::{Serialize, Serializer};
 use tailcut_transport::error::Error;
+use tailcut_transport::memory::Lease;
 use tailcut_transport::models::Listed;
 
 use super::embedding::{self, Embedding};
 use super::labels::{self, Labels};
-use super::{LIGHT_BODY_BYTES, Response, form, models};
+use super::models::{self, to_line};
+use super::{LIGHT_BODY_BYTES, Response, form};
 use crate::edge::options::Options;
 use crate::edge::reply::Reply;
 use crate::edge::request::{Images, Request, Target};
+use crate::edge::several::Outcomes;
 use crate::edge::workers::Work;
 use crate::edge::{Caller, Edge, several};
 
@@ -40,6 +42,9 @@ struct Marked<'a, T> {
     #[serde(flatten)]
     content: T,
 }
+
+/// One photo's reply as JSON, with so many labels unless it holds an embedding.
+struct Answer<'a>(&'a Reply, usize);
 
 /// `model` and `version` are those in the path.
 pub async fn answer(
@@ -97,17 +102,10 @@ pub async fn answer(
         let selection = if embeds {
             embedding::select(manifest, output.as_deref())
         } else {
-            labels::select(manifest)
+            labels::select(manifest, top)
         }?;
-        let write = move |reply: Reply| {
-            let json = match embeds {
-                true => to_raw_value(&Marked::new(&reply, Embedding::new(&reply))),
-                false => to_raw_value(&Marked::new(&reply, Labels::new(&reply, top))),
-            };
-            json.expect("its keys are strings")
-        };
         let images = Images::Photos(vec![files[photo].clone()]);
-        Ok((Request::new(target, id.as_deref(), options, selection, images)?, write))
+        Request::new(target, id.as_deref(), options, selection, images)
     };
     let model = match (model, &listed) {
         (None, None) => edge.catalog.oldest()?,
@@ -115,15 +113,32 @@ pub async fn answer(
     };
     if listed.is_some() || count > 1 {
         let models = listed.unwrap_or_else(|| vec![Listed { name: "", model: &model, version }]);
-        let outcomes = Box::pin(edge.answer_several(&models, count, caller, prepare)).await?;
-        return Ok(models::response(&models, &outcomes));
+        let names = Vec::from_iter(models.iter().map(|it| it.name.to_owned()));
+        let write = move |outcomes: Outcomes, lease: Lease| {
+            let answers = outcomes.iter().map(|it| it.as_ref().map(|reply| Answer(reply, top)));
+            models::response(&names, &Vec::from_iter(answers), lease)
+        };
+        return Box::pin(edge.answer_several(&models, count, caller, prepare, write)).await;
     }
-    let (request, write) = prepare("", edge.target(&model, version, caller.earlier_bundle(0))?, 0)?;
+    let request = prepare("", edge.target(&model, version, caller.earlier_bundle(0))?, 0)?;
     // It holds the photo, which is freed once it has been decoded.
     drop(prepare);
     let file = request.rows[0].clone();
-    let json = edge.answer(request, file, caller, write).await?;
-    Ok(Response::json(StatusCode::OK, format!("{json}\n")))
+    let write = move |reply: Reply| {
+        let line = to_line(&Answer(&reply, top));
+        Response::json(StatusCode::OK, reply.lease.end_with(line))
+    };
+    edge.answer(request, file, caller, write).await
+}
+
+impl Serialize for Answer<'_> {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        let &Self(reply, top) = self;
+        match reply.tensors.is_empty() {
+            true => Marked::new(reply, Labels::new(reply, top)).serialize(to),
+            false => Marked::new(reply, Embedding::new(reply)).serialize(to),
+        }
+    }
 }
 
 impl<'a, T> Marked<'a, T> {
