@@ -78,6 +78,11 @@ impl Access {
         self.tokens.is_some()
     }
 
+    /// Whom memory is counted for. With no tokens there is nobody to tell apart.
+    pub(super) fn holder(&self, tenant: Tenant) -> Option<u64> {
+        self.has_tenants().then_some(tenant.0)
+    }
+
     /// Adding servers is the wrong advice for a tenant that is held to its share.
     pub(super) fn explain(&self, tenant: Tenant, error: Error) -> Error {
         match self.shares.iter().find(|(limited, _)| *limited == tenant) {

@@ -31,11 +31,11 @@ pub(super) enum Allowed {
 
 impl Edge {
     pub(super) fn memory_of(&self, tenant: Tenant) -> Arc<Memory> {
-        self.memory.of(self.access.has_tenants().then_some(tenant.0))
+        self.memory.of(self.access.holder(tenant))
     }
 
     pub(super) fn background_of(&self, tenant: Tenant) -> Arc<Memory> {
-        self.background.of(self.access.has_tenants().then_some(tenant.0))
+        self.background.of(self.access.holder(tenant))
     }
 
     pub(super) fn read_body(

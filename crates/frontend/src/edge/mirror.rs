@@ -18,7 +18,7 @@ use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
 use super::options::Options;
-use super::pixels::Need;
+use super::pixels::{Need, Pixels};
 use super::request::{Images, Request, Target};
 use super::selection::Selection;
 use super::trial::{Originals, Sample, TrialEntry};
@@ -42,6 +42,7 @@ pub struct Mirror {
     dispatcher: Dispatcher,
     settings: Settings,
     memory: Arc<Memory>,
+    pixels: Arc<Pixels>,
     /// One thread of its own, so that no client's photo waits behind a copy.
     workers: Workers,
     places: Arc<Semaphore>,
@@ -85,11 +86,25 @@ impl Sample {
 }
 
 impl Mirror {
-    pub fn new(dispatcher: Dispatcher, settings: Settings, memory: Arc<Memory>) -> Arc<Self> {
+    pub fn new(
+        dispatcher: Dispatcher,
+        settings: Settings,
+        memory: Arc<Memory>,
+        pixels: Arc<Pixels>,
+    ) -> Arc<Self> {
         let (workers, places) = (Workers::new(1), Arc::new(Semaphore::new(PLACES)));
         let (second_runs, overloaded_at) =
             (Arc::new(Semaphore::new(SECOND_RUNS)), Mutex::default());
-        Arc::new(Self { dispatcher, settings, memory, workers, places, second_runs, overloaded_at })
+        Arc::new(Self {
+            dispatcher,
+            settings,
+            memory,
+            pixels,
+            workers,
+            places,
+            second_runs,
+            overloaded_at,
+        })
     }
 
     /// Call it before photos are decoded. There is none while too many wait to be prepared.
@@ -230,7 +245,7 @@ impl Mirror {
         row.map(|row| self.memory.hold(row)).transpose()
     }
 
-    /// It never waits for memory, and takes none of what tenants' photos wait for.
+    /// It never waits for memory, and takes only what background work may.
     fn row_from_photo(&self, new: &Bundle, file: &[u8]) -> Result<Option<Bytes>, Error> {
         let Some(need) = tailcut_photo::Photo::of(new, file)
             .ok()
@@ -238,7 +253,7 @@ impl Mirror {
         else {
             return Ok(None);
         };
-        let _lease = need.lease(&self.memory).ok_or_else(busy)?;
+        let _room = self.pixels.take_if_free(None, false, need).ok_or_else(busy)?;
         Ok(tailcut_photo::decode(new, file).ok())
     }
 }

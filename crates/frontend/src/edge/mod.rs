@@ -91,7 +91,7 @@ struct Edge {
     /// What background work has been promised of that.
     background: TenantMemory,
     hidden_timeouts: Mutex<HashMap<Tenant, Arc<HiddenTimeouts>>>,
-    pixels: pixels::Pixels,
+    pixels: Arc<pixels::Pixels>,
     second_chances: photo::SecondChances,
     workers: Workers,
 }
@@ -262,16 +262,22 @@ pub async fn serve(
     let share = |&(tenant, share): &(Tenant, f32)| (tenant.0, settings.buffered_bytes_for(share));
     let shares = Vec::from_iter(access.shares.iter().map(share));
     let halves = shares.iter().map(|&(tenant, bytes)| (tenant, bytes / 2));
+    let pixels = Arc::new(pixels::Pixels::new(&settings, memory.clone()));
     let edge = Arc::new(Edge {
         catalog,
-        mirror: mirror::Mirror::new(dispatcher.clone(), settings.clone(), memory.clone()),
+        mirror: mirror::Mirror::new(
+            dispatcher.clone(),
+            settings.clone(),
+            memory.clone(),
+            pixels.clone(),
+        ),
         dispatcher,
         gate: Arc::new(Gate::new(settings.deadline())),
         draining: AtomicBool::new(false),
         readiness: watch::Sender::new(false),
         watched: Notify::new(),
         background: TenantMemory::new(Memory::new(memory.limit() / 2), halves),
-        pixels: pixels::Pixels::new(&settings, memory.clone()),
+        pixels,
         memory: TenantMemory::new(memory, shares),
         hidden_timeouts: Mutex::default(),
         second_chances: Default::default(),

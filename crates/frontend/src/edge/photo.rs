@@ -170,7 +170,7 @@ impl Edge {
             let turn = OptionFuture::from(shared.as_ref().map(|it| it.take_turn(work)));
             let turn = timeout_at((end_by - takes - TIMER_SLACK).into(), turn).await;
             let _turn = turn.map_err(|_| too_late())?;
-            let room = self.pixels.take(caller.tenant, is_live, needs[index]);
+            let room = self.pixels.take(self.access.holder(caller.tenant), is_live, needs[index]);
             let room = timeout_at((end_by - 2 * takes - TIMER_SLACK).into(), room).await;
             let room = room.map_err(|_| busy())?;
             // Bands take more CPU in all, so they are only for cores that no other photo wants.

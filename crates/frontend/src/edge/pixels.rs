@@ -4,10 +4,9 @@ use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use tailcut_core::frontend::Tenant;
 use tailcut_photo::Photo;
 use tailcut_transport::error::{Error, Reason};
-use tailcut_transport::memory::{Memory, OtherLease};
+use tailcut_transport::memory::{Lease, Memory, OtherLease, TenantMemory};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::Settings;
@@ -16,6 +15,8 @@ use super::Settings;
 const LOOK_EVERY: Duration = Duration::from_millis(5);
 /// Each worker may decode into this many MiB without asking, so that ordinary photos never wait for room.
 const OWN_MIB: usize = 4;
+/// How many times one tenant's room all photos may take. The Helm chart's limit on memory goes by this.
+const IN_ALL: usize = 3;
 
 /// Longer than any photo from an app takes in a usual format.
 const SLOW: Duration = Duration::from_millis(60);
@@ -56,11 +57,6 @@ impl Need {
         );
         Err(Error::new(Reason::TooLarge, advice))
     }
-
-    /// Its part of this process's memory, if that is free now.
-    pub fn lease(self, memory: &Arc<Memory>) -> Option<OtherLease> {
-        memory.lease_other(if self.is_apart { 0 } else { (self.mib as usize) << 20 })
-    }
 }
 
 /// Room for one photo, which is given back when this is dropped.
@@ -68,23 +64,30 @@ pub struct Reserved {
     /// Which of the four pools it is from, and its share of what the tenants may take there.
     pub share: (usize, f64),
     _permits: Vec<OwnedSemaphorePermit>,
-    _lease: OtherLease,
+    _leases: (Lease, OtherLease),
 }
 
 /// A tenant waits for its own room first, and there is twice that in all, so no one tenant's photos
 /// can keep another's waiting. All background work has as much as one tenant, and none of theirs.
 /// There too a tenant waits for its own room first, so only that much of its work is ever ahead of another's.
 /// Originals have room of their own, or a smaller photo would wait behind them.
+///
+/// Those rooms overlap. All photos together have [`IN_ALL`], which tenants share as they do the memory for bodies.
 pub struct Pixels {
     /// For this process and for its children, each for smaller photos and for originals.
     pools: [[Pool; 2]; 2],
+    /// For this process and for its children.
+    in_all: [TenantMemory; 2],
     memory: Arc<Memory>,
 }
+
+/// A tenant, if there are any, and whether the room is for its live photos.
+type Holder = (Option<u64>, bool);
 
 /// A permit for each MiB.
 struct Pool {
     mib_each: usize,
-    each: Mutex<HashMap<(Tenant, bool), Arc<Semaphore>>>,
+    each: Mutex<HashMap<Holder, Arc<Semaphore>>>,
     live: Arc<Semaphore>,
     background: Arc<Semaphore>,
 }
@@ -98,11 +101,12 @@ impl Pixels {
             background: Semaphore::new(mib_each).into(),
         };
         let sizes = [settings.pixels_mib(), settings.max_heif_mb as usize];
-        Self { pools: sizes.map(|mib| [mib; 2].map(pool)), memory }
+        let in_all = sizes.map(|mib| TenantMemory::new(Memory::new((IN_ALL * mib) << 20), []));
+        Self { pools: sizes.map(|mib| [mib; 2].map(pool)), in_all, memory }
     }
 
     /// Waits for room.
-    pub async fn take(&self, tenant: Tenant, is_live: bool, need: Need) -> Reserved {
+    pub async fn take(&self, tenant: Option<u64>, is_live: bool, need: Need) -> Reserved {
         let pool = 2 * usize::from(need.is_apart) + usize::from(need.is_original);
         let Pool { mib_each, each, live, background } = &self.pools.as_flattened()[pool];
         let new = || Arc::new(Semaphore::new(*mib_each));
@@ -114,10 +118,63 @@ impl Pixels {
             _permits.push(room.acquire_many_owned(need.mib).await.expect("it is never closed"));
         }
         loop {
-            match need.lease(&self.memory) {
-                Some(_lease) => return Reserved { share, _permits, _lease },
+            match self.take_if_free(tenant, is_live, need) {
+                Some(room) => return Reserved { share, _permits, ..room },
                 None => tokio::time::sleep(LOOK_EVERY).await,
             }
         }
+    }
+
+    /// It takes no room that a tenant has to itself. Background work keeps to the first half of the rest.
+    pub fn take_if_free(&self, tenant: Option<u64>, is_live: bool, need: Need) -> Option<Reserved> {
+        let (all, bytes) = (&self.in_all[usize::from(need.is_apart)], (need.mib as usize) << 20);
+        if !is_live && bytes > (all.whole.limit() / 2).saturating_sub(all.whole.held()) {
+            return None;
+        }
+        let lease = all.of(tenant).try_lease(bytes, !need.is_original)?;
+        let in_process = self.memory.lease_other(if need.is_apart { 0 } else { bytes })?;
+        Some(Reserved { share: (0, 0.0), _permits: Vec::new(), _leases: (lease, in_process) })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::{Args, Command, FromArgMatches};
+    use futures::FutureExt;
+    use tokio::task::unconstrained;
+
+    use super::*;
+
+    fn pixels() -> Pixels {
+        let flags = Settings::augment_args(Command::new("test")).get_matches_from(["test"]);
+        Pixels::new(&Settings::from_arg_matches(&flags).unwrap(), Memory::new(80 << 20))
+    }
+
+    fn apart(mib: u32, is_original: bool) -> Need {
+        Need { mib, is_apart: true, is_original, has_tiles: false }
+    }
+
+    /// Takes all that a tenant can have at once, in photos of 32 MiB of every kind.
+    fn fill(pixels: &Pixels, tenant: u64) -> Vec<Reserved> {
+        let all_of = |(is_live, is_original)| {
+            let take = move || pixels.take(Some(tenant), is_live, apart(32, is_original));
+            std::iter::from_fn(move || unconstrained(take()).now_or_never())
+        };
+        let kinds = [(false, true), (true, true), (false, false), (true, false)];
+        kinds.into_iter().flat_map(all_of).collect()
+    }
+
+    #[tokio::test]
+    async fn all_tenants_photos_together_stay_within_what_the_chart_allows() {
+        let pixels = pixels();
+        let held = Vec::from_iter((0..24).flat_map(|tenant| fill(&pixels, tenant)));
+        assert!((2 * 768..=3 * 768).contains(&(32 * held.len())), "{}", 32 * held.len());
+    }
+
+    #[tokio::test]
+    async fn one_tenant_leaves_room_for_anothers_original() {
+        let pixels = pixels();
+        let _held = fill(&pixels, 0);
+        assert!(pixels.take(Some(1), true, apart(200, true)).now_or_never().is_some());
     }
 }

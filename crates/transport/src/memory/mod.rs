@@ -131,20 +131,34 @@ impl Memory {
         }
     }
 
-    fn take(&self, bytes: usize, is_small: bool) -> Result<(), Error> {
+    /// For memory that is waited for, and so is not short when it is full.
+    pub fn try_lease(self: &Arc<Self>, bytes: usize, is_small: bool) -> Option<Lease> {
+        let lease = || Lease { memory: self.clone(), bytes, account: None };
+        (bytes == 0 || self.try_take(bytes, is_small)).then(lease)
+    }
+
+    fn try_take(&self, bytes: usize, is_small: bool) -> bool {
         let (mut most, whole) = (self.most(is_small), self.whole.as_deref());
         if !is_small {
             let in_process = self.held().saturating_add(whole.unwrap_or(self).left_in_process());
             most = most.min(in_process.max(whole.map_or(0, |it| it.limit / SMALL_HOLDING_PARTS)));
         }
-        self.and_whole().for_each(|it| shortage::note(it.held() + bytes, it.limit));
-        if self.add_up_to(bytes, most) {
-            if whole.is_none_or(|it| it.add_up_to(bytes, it.limit)) {
-                return Ok(());
-            }
+        if !self.add_up_to(bytes, most) {
+            return false;
+        }
+        let fits_the_whole = whole.is_none_or(|it| it.add_up_to(bytes, it.limit));
+        if !fits_the_whole {
             self.held.fetch_sub(bytes, Relaxed);
         }
-        let (whose, flag) = match whole {
+        fits_the_whole
+    }
+
+    fn take(&self, bytes: usize, is_small: bool) -> Result<(), Error> {
+        self.and_whole().for_each(|it| shortage::note(it.held() + bytes, it.limit));
+        if self.try_take(bytes, is_small) {
+            return Ok(());
+        }
+        let (whose, flag) = match &self.whole {
             Some(it) if self.limit < it.limit => ("of this tenant's ", "--tenant-share"),
             Some(_) => ("of this tenant's ", "--max-buffered-mb"),
             None => ("", "--max-buffered-mb"),
@@ -260,7 +274,8 @@ mod tests {
         let held = part.hold(vec![0; 1 << 20].into()).unwrap();
         assert!(part.lease().grow_to(1 << 20).is_err());
         assert!(memory.lease().grow_to(3 << 20).is_err());
-        let rest = memory.hold(vec![0; 2 << 20].into()).unwrap();
+        part.lease().grow_to(512 << 10).unwrap();
+        let rest = [2 << 20, SMALL_BYTES].map(|it| memory.hold(vec![0; it].into()).unwrap());
         assert!(part.lease().grow_to(512 << 10).is_err());
         drop((held, rest));
         assert_eq!([&memory, &part].map(|it| it.held.load(Relaxed)), [0, 0]);
