@@ -58,5 +58,8 @@ pub fn flush() {
 /// Prints a node's ready line. Stdout may be the same full pipe as the log.
 pub fn announce(line: impl Display) {
     let line = line.to_string();
-    thread::spawn(move || writeln!(io::stdout(), "{line}"));
+    let print = move || _ = writeln!(io::stdout(), "{line}");
+    if thread::Builder::new().spawn(print.clone()).is_err() {
+        print();
+    }
 }

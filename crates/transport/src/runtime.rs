@@ -4,7 +4,7 @@ use std::fs::File;
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 use std::pin::Pin;
-use std::sync::LazyLock;
+use std::sync::{LazyLock, Mutex};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -17,16 +17,26 @@ use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::{JoinError, JoinHandle};
 
+/// For blocking work, such as encoding a parity query or looking up a name.
+const MOST_SPARE_THREADS: usize = 8;
+
 /// A task that another thread wakes has a queue of its own, where its timer cannot reach it. While this
 /// thread is busy, tokio would by default take only one task in 31 from there.
 pub fn build() -> io::Result<Runtime> {
     load_code();
     lock_code();
     handshakes();
-    let runtime = Builder::new_current_thread().global_queue_interval(2).enable_all().build()?;
+    let runtime = with_spare_thread(Builder::new_current_thread().global_queue_interval(2))?;
     // The handler stays, so a log that reaches `ulimit -f` fails its write and ends nothing.
     _ = runtime.block_on(async { signal(SignalKind::from_raw(libc::SIGXFSZ)) })?;
     Ok(runtime)
+}
+
+/// At a limit on processes, tokio lets blocking work wait if it has a thread for that, and else it panics.
+/// So one is started now, and none ever ends.
+fn with_spare_thread(builder: &mut Builder) -> io::Result<Runtime> {
+    builder.max_blocking_threads(MOST_SPARE_THREADS).thread_keep_alive(Duration::MAX);
+    builder.enable_all().build().inspect(|runtime| _ = runtime.spawn_blocking(|| ()))
 }
 
 /// Reads the executable into the page cache. Or a request that takes a new path waits for the disk,
@@ -55,9 +65,10 @@ pub fn handshakes() -> &'static Handle {
 }
 
 pub fn on_one_thread(name: &str) -> Runtime {
-    let runtime =
-        Builder::new_multi_thread().worker_threads(1).thread_name(name).enable_all().build();
-    runtime.expect("a thread can be started")
+    let own_name = Mutex::new(Some(name.to_owned()));
+    let next_name = move || own_name.lock().unwrap().take().unwrap_or_else(|| "spare".into());
+    with_spare_thread(Builder::new_multi_thread().worker_threads(1).thread_name_fn(next_name))
+        .expect("a thread can be started")
 }
 
 /// How much CPU this thread has used.
