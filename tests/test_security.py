@@ -86,6 +86,19 @@ def test_only_the_probes_need_no_token(secured):
             client.get_model_metadata("fashion")
 
 
+def test_a_tls_client_beyond_the_most_connections_is_told_so(secured):
+    frontend = secured.start_frontend("--max-connections=4", "--read-timeout-ms=600000")
+    headers = {"authorization": f"Bearer {secured.tokens['photos']}"}
+
+    def status_on_one_more_connection() -> int:
+        client = http.client.HTTPSConnection(frontend["http"], context=secured.trust())
+        stack.enter_context(closing(client)).request("GET", "/v2", headers=headers)
+        return client.getresponse().status
+
+    with ExitStack() as stack:
+        assert [status_on_one_more_connection() for _ in range(6)] == [200] * 4 + [429] * 2
+
+
 def test_plain_http_is_told_to_use_tls(secured):
     with closing(http.client.HTTPConnection(secured.frontend["http"])) as connection:
         connection.request("GET", "/v2/health/live")

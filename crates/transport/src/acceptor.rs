@@ -40,6 +40,8 @@ const LAST_REQUESTS: Duration = Duration::from_millis(100);
 /// Between two new connections while the gate is crowded. Health checks must still get in.
 const CROWDED_PAUSE: Duration = Duration::from_millis(10);
 const TURNED_AWAY_AT_ONCE: usize = 64;
+/// For each half of such a client's TLS handshake, since others wait for its place.
+const TURNED_AWAY_PATIENCE: Duration = Duration::from_secs(1);
 /// The first byte that a TLS client sends.
 const TLS_HANDSHAKE: u8 = 22;
 
@@ -128,7 +130,7 @@ impl<S: Service> Acceptor<S> {
         self.anonymous
             .make_room(slots.available_permits() == 0 || self.budget.has_many_anonymous());
         let Ok(slot) = slots.clone().try_acquire_owned() else {
-            return self.turn_away(socket, port.protocol, port.tls.is_some(), "--max-connections");
+            return self.turn_away(socket, port.protocol, port.tls.clone(), "--max-connections");
         };
         let (acceptor, protocol, tls) = (self.clone(), port.protocol, port.tls.clone());
         // Boxed, or each step below would keep room for a copy of its own.
@@ -156,7 +158,7 @@ impl<S: Service> Acceptor<S> {
     }
 
     async fn serve_connection(
-        &self,
+        self: &Arc<Self>,
         socket: Box<Socket>,
         protocol: Protocol,
         tls: Option<EdgeTls>,
@@ -164,7 +166,7 @@ impl<S: Service> Acceptor<S> {
     ) {
         let is_authorized = self.service.is_authorized(&HeaderMap::new());
         let Some(charge) = self.budget.open(protocol, is_authorized.then_some(NO_TOKEN)) else {
-            return self.turn_away(*socket, protocol, tls.is_some(), "--max-buffered-mb");
+            return self.turn_away(*socket, protocol, tls, "--max-buffered-mb");
         };
         let connection =
             Connection::new(socket.reads.clone(), self.gate.clone(), self.pools.clone(), charge);
@@ -191,18 +193,32 @@ impl<S: Service> Acceptor<S> {
         connection.charge.run(task, || connection.state().has_work()).await;
     }
 
-    /// A gRPC or TLS client is only hung up on. gRPC reports that as `UNAVAILABLE`.
-    fn turn_away(&self, mut socket: Socket, protocol: Protocol, has_tls: bool, flag: &str) {
+    /// A gRPC client is only hung up on. gRPC reports that as `UNAVAILABLE`.
+    fn turn_away(
+        self: &Arc<Self>,
+        socket: Socket,
+        protocol: Protocol,
+        tls: Option<EdgeTls>,
+        flag: &str,
+    ) {
         let error = Error::overloaded(format!(
             "there is no room for another connection; reuse connections, or raise `{flag}`"
         ));
         self.service.turned_away(&error);
         let turn = self.turning_away.clone().try_acquire_owned();
-        let (Protocol::Http, false, Ok(turn)) = (protocol, has_tls, turn) else { return };
+        let (Protocol::Http, Ok(turn)) = (protocol, turn) else { return };
+        let acceptor = self.clone();
         tokio::spawn(async move {
-            send_error(&mut socket, &error).await;
-            let _ = timeout(LINGER, linger(socket)).await;
-            drop(turn);
+            let _turn = turn;
+            let Some(tls) = tls else { return refuse(socket, &error).await };
+            let peer = socket.reads.peer;
+            let start = async move { Some(handshake::begin(&tls, socket).await) };
+            if let Some(rest) =
+                acceptor.anonymous.handshake(peer, TURNED_AWAY_PATIENCE, start).await
+                && let Ok(Ok(socket)) = timeout(TURNED_AWAY_PATIENCE, rest).await
+            {
+                refuse(socket, &error).await;
+            }
         });
     }
 
@@ -295,6 +311,11 @@ impl<S: Service> Acceptor<S> {
             }
         }
     }
+}
+
+async fn refuse(mut socket: impl Io, error: &Error) {
+    send_error(&mut socket, error).await;
+    let _ = timeout(LINGER, linger(socket)).await;
 }
 
 /// Writes an error for a client whose request is not read.
