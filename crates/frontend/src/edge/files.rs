@@ -7,11 +7,10 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use futures::future::OptionFuture;
-use futures::{StreamExt, TryStreamExt, stream};
 use tailcut_photo::suits_a_lane;
 use tailcut_transport::error::Error;
 
-use super::photo::{FEW_HEADERS, in_row};
+use super::photo::{FEW_HEADERS, decode_each, in_row};
 use super::request::Request;
 use super::trial::TrialEntry;
 use super::workers::Work;
@@ -27,30 +26,28 @@ impl Edge {
         deadline: Instant,
     ) -> Result<(), Error> {
         caller.shed(deadline)?;
-        let (bundle, files) = (request.target.bundle.clone(), std::mem::take(&mut request.rows));
+        let (bundle, count) = (request.target.bundle.clone(), request.rows.len());
+        let files = std::mem::replace(&mut request.rows, vec![Bytes::new(); count]);
         let lanes_decode = !self.settings.send_rows && self.dispatcher.sends_files(bundle.digest());
-        let count = files.len();
         let sort = move || {
             let travels = |(_, file): &(usize, Bytes)| lanes_decode && suits_a_lane(&bundle, file);
             Ok(files.into_iter().enumerate().partition::<Vec<_>, _>(travels))
         };
-        let (mut rows, ours) = match lanes_decode && count > FEW_HEADERS {
+        let (theirs, ours) = match lanes_decode && count > FEW_HEADERS {
             true => Box::pin(self.workers.run(Work::Tensor, caller.tenant, deadline, sort)).await?,
             false => sort()?,
         };
-        if !ours.is_empty() {
-            // A slice would keep the large photos beside it in memory.
-            for (_, file) in &mut rows {
-                *file = self.memory_of(caller.tenant).hold(Bytes::copy_from_slice(file))?;
-            }
-            let (places, ours): (Vec<_>, _) = ours.into_iter().unzip();
-            let decoded =
-                self.decode_photos(request, ours, (&places, count), on_trial, caller, deadline);
-            let decoded = Box::pin(decoded).await?;
-            rows.extend(places.into_iter().zip(decoded));
-            rows.sort_unstable_by_key(|&(place, _)| place);
+        for (place, file) in theirs {
+            request.rows[place] = match ours.is_empty() {
+                true => file,
+                // A slice would keep the large photos beside it in memory.
+                false => self.memory_of(caller.tenant).hold(Bytes::copy_from_slice(&file))?,
+            };
         }
-        request.rows = rows.into_iter().map(|(_, row)| row).collect();
+        if !ours.is_empty() {
+            let decoded = Box::pin(self.decode_photos(request, ours, on_trial, caller, deadline));
+            decoded.await?.into_iter().for_each(|(place, row)| request.set_row(place, row));
+        }
         Ok(())
     }
 
@@ -64,10 +61,7 @@ impl Edge {
     ) -> Result<(), Error> {
         let (bundle, count) = (&request.target.bundle, request.rows.len());
         let shared = request.shared.as_deref();
-        let decode = async |(place, row): (usize, Bytes)| {
-            if !bundle.manifest().input.is_file(&row) {
-                return Ok(row);
-            }
+        let decode = async |place: usize, row: Bytes| {
             let _turn = OptionFuture::from(shared.map(|it| it.take_turn(Work::Photo))).await;
             let bundle = bundle.clone();
             let job = move || {
@@ -76,9 +70,11 @@ impl Edge {
             let row = self.workers.run(Work::Photo, caller.tenant, deadline, job).await?;
             self.memory_of(caller.tenant).hold(row)
         };
-        let rows = stream::iter(std::mem::take(&mut request.rows).into_iter().enumerate());
-        request.rows =
-            rows.map(decode).buffered(self.settings.decode_threads()).try_collect().await?;
+        let rows = request.rows.iter().cloned().enumerate();
+        let files = Vec::from_iter(rows.filter(|(_, row)| bundle.manifest().input.is_file(row)));
+        let decodings = Vec::from_iter(files.into_iter().map(|(at, file)| (at, decode(at, file))));
+        let decoded = decode_each(request, decodings, self.settings.decode_threads()).await?;
+        decoded.into_iter().for_each(|(place, row)| request.set_row(place, row));
         Ok(())
     }
 }

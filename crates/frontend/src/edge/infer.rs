@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tailcut_bundle::Input;
-use tailcut_core::frontend::{Cause, Miss, Priority};
+use tailcut_core::frontend::{Cause, Miss, Priority, Refusal};
 use tailcut_transport::TIMER_SLACK;
 use tailcut_transport::error::Error;
 use tailcut_transport::models::MOST_MODELS;
@@ -24,6 +24,9 @@ use super::workers::Work;
 use super::writing::Writing;
 use super::{Caller, Edge};
 use crate::dispatch::{self, Harmless, Prediction, RowCounts};
+
+/// Holds the place of one of a request's [bad files](Request::bad_files), which have reasons of their own.
+const BAD_FILE: Miss = Miss { refusal: Refusal::ModelFailed, cause: Cause::Input };
 
 /// When to stop waiting for dispatching that is behind. A timer fires late, so this is before the
 /// `deadline`. But dispatching may answer until a 32nd of the time is left, so it is well after that.
@@ -121,8 +124,7 @@ impl Edge {
     ) -> Result<T, Error> {
         footprint.reserve(request.output_bytes())?;
         let (mut writing, count) = (request.writing(), request.rows.len());
-        let may_be_partial = request.options.allow_partial && count > 1;
-        let due = deadline - writing.margin(deadline - caller.arrived, may_be_partial);
+        let due = deadline - writing.margin(deadline - caller.arrived, request.may_be_partial());
         caller.shed(deadline)?;
         if due <= Instant::now() {
             return Err(caller.too_late("read", deadline));
@@ -130,6 +132,9 @@ impl Edge {
         caller.proxy_call.as_ref().inspect(|proxy_call| proxy_call.set_deadline(deadline));
         on_trial.iter_mut().for_each(|it| it.note_sent(due));
         let rows = loop {
+            if request.bad_files.len() == count {
+                return Err(request.bad_files.pop_first().expect("it has a row").1);
+            }
             match self.ask(&request, &mut footprint, (caller, due), &harmless).await? {
                 Some(rows) => break rows,
                 None => Box::pin(self.decode_returned(&mut request, caller, deadline)).await?,
@@ -173,18 +178,19 @@ impl Edge {
     ) -> Result<Option<Vec<Result<Prediction, Miss>>>, Error> {
         let Request { target: Target { bundle, defaults, .. }, options, .. } = request;
         let delay = caller.delay(deadline);
-        let submit = |mut input: Input| {
+        let mut opens_batch = Some(request.rows.len() - request.bad_files.len());
+        let mut submit = |mut input: Input| {
             let track =
                 |call: &Arc<ProxyCall>| call.track(bundle, caller.tenant, &input, caller.part);
             let tracking = caller.proxy_call.as_ref().map(track);
-            let opens_batch = (input.row == 0).then_some(request.rows.len());
+            let harmless = harmless.clone().filter(|_| input.row == 0);
             // A form's photos are requests of their own, and the audit log must tell them apart.
             input.row += (caller.part / MOST_MODELS) as u32;
             self.dispatcher.submit(dispatch::Request {
                 bundle: bundle.clone(),
                 tracking,
-                harmless: opens_batch.and(harmless.clone()),
-                opens_batch,
+                harmless,
+                opens_batch: opens_batch.take(),
                 part_of: request.shared.is_some().then_some(caller.arrived),
                 input,
                 tenant: caller.tenant,
@@ -198,9 +204,13 @@ impl Edge {
             })
         };
         let (mut rows, mut bytes) = (Vec::with_capacity(request.rows.len()), 0);
+        rows.extend(request.bad_files.keys().map(|&at| (at, Err(BAD_FILE))));
         // Every row is queued before the first is awaited.
-        let numbered = |(at, input)| submit(input).map(move |row| (at, row));
-        let mut pending = FuturesUnordered::from_iter(request.inputs().enumerate().map(numbered));
+        let numbered = |input: Input| {
+            let at = input.row as usize;
+            submit(input).map(move |row| (at, row))
+        };
+        let mut pending = FuturesUnordered::from_iter(request.inputs().map(numbered));
         while let Some((at, row)) = pending.next().await {
             if matches!(row, Err(Miss::UNDECODED))
                 && bundle.manifest().input.is_file(&request.rows[at])

@@ -321,7 +321,8 @@ impl Edge {
         rows: &[Result<Prediction, Miss>],
         allowed: Duration,
     ) {
-        let refusal = rows.iter().find_map(|row| Some(row.as_ref().err()?.refusal));
+        let mut asked = rows.iter().enumerate().filter(|(at, _)| !batch.bad_files.contains_key(at));
+        let refusal = asked.find_map(|(_, row)| Some(row.as_ref().err()?.refusal));
         on_trial.ending = on_trial.sent.map(|(at, allowed)| match refusal {
             Some(refusal) => Ending::Missed { refusal, allowed },
             None => Ending::Answered { took: at.elapsed() },

@@ -60,6 +60,17 @@ impl SecondChances {
 
 type Bundles = Arc<[Arc<Bundle>]>;
 
+/// Files' places among their request's rows, each with its row or why it has none.
+pub(super) type Decoded = Vec<(usize, Result<Bytes, Error>)>;
+
+/// A photo whose header has been read.
+struct File {
+    place: usize,
+    bytes: Bytes,
+    takes: Duration,
+    need: Need,
+}
+
 impl Shared {
     /// The bundles that decode the file as this one does, and the place for their rows.
     fn decoded_with(
@@ -85,45 +96,55 @@ fn views<'a>(bundles: &'a [Arc<Bundle>], file: &'a [u8]) -> Result<Vec<Photo<'a>
 }
 
 impl Edge {
-    /// Turns files into rows for the model, and leaves the model time to answer them. The files
-    /// have these `places` among so many `rows`.
+    /// Turns files into rows for the model, and leaves the model time to answer them. Each file has its
+    /// place among the request's rows.
     pub(super) async fn decode_photos(
         &self,
-        Request { target, options, shared, .. }: &Request,
-        files: Vec<Bytes>,
-        (places, rows): (&[usize], usize),
+        request: &Request,
+        files: Vec<(usize, Bytes)>,
         on_trial: Option<&mut TrialEntry>,
         caller: &Caller,
         deadline: Instant,
-    ) -> Result<Vec<Bytes>, Error> {
+    ) -> Result<Decoded, Error> {
+        let (Request { target, options, shared, .. }, rows) = (request, request.rows.len());
         let bundle = &target.bundle;
         let (bundles, first) = match shared {
-            Some(shared) => shared.decoded_with(bundle, &files[0], &self.settings)?,
+            Some(shared) => shared.decoded_with(bundle, &files[0].1, &self.settings)?,
             None => ([bundle.clone()].into(), None),
         };
         let count = files.len();
-        let (models, headers, settings) = (bundles.clone(), files.clone(), self.settings.clone());
-        let headers = Vec::from_iter(places.iter().copied().zip(headers));
+        let (models, settings) = (bundles.clone(), self.settings.clone());
         let read_headers = move || {
-            let cost_of = |(place, file): &(usize, Bytes)| {
-                let photos = views(&models, file).map_err(|it| in_row(*place, rows, it))?;
+            let cost_of = |place, file: &Bytes| {
+                let photos = views(&models, file).map_err(|it| in_row(place, rows, it))?;
                 let most =
                     photos.iter().max_by_key(|it| it.decoding_memory()).expect("there is one");
                 Ok((most.decoding_time_on(cores()), Need::of(most, &settings)?))
             };
-            headers.iter().map(cost_of).collect::<Result<(Vec<_>, Vec<_>), Error>>()
+            Ok(Vec::from_iter(files.into_iter().map(|(at, file)| (at, cost_of(at, &file), file))))
         };
-        let (times, needs) = match count {
+        let headers = match count {
             ..=FEW_HEADERS => read_headers()?,
             _ => self.workers.run(Work::Tensor, caller.tenant, deadline, read_headers).await?,
         };
+        let (mut files, mut bad_files) = (Vec::new(), Vec::new());
+        for (place, cost, file) in headers {
+            match cost {
+                Ok((takes, need)) => files.push(File { place, bytes: file, takes, need }),
+                Err(why) if request.spares_others(&why) => bad_files.push((place, Err(why))),
+                Err(why) => return Err(why),
+            }
+        }
+        if files.is_empty() {
+            return Ok(bad_files);
+        }
         // Any more at once would only lengthen the queue for this tenant's other requests.
-        let at_once = self.settings.threads_for_photos().min(count);
-        let spread = times.iter().sum::<Duration>() / at_once as u32;
-        let decoding = times.iter().copied().fold(spread, Duration::max);
+        let at_once = self.settings.threads_for_photos().min(files.len());
+        let spread = files.iter().map(|it| it.takes).sum::<Duration>() / at_once as u32;
+        let decoding = files.iter().map(|it| it.takes).fold(spread, Duration::max);
 
         let is_reducible = decoding > LARGE
-            && Photo::of(bundle, &files[0]).is_ok_and(|it| it.would_be_reduced_to(REDUCE_TO));
+            && Photo::of(bundle, &files[0].bytes).is_ok_and(|it| it.would_be_reduced_to(REDUCE_TO));
         let timeout = deadline - caller.arrived;
         let least = self
             .dispatcher
@@ -156,9 +177,9 @@ impl Edge {
         let is_tight = CAUTION * decoding + kept + TIMER_SLACK > timeout;
         let too_late = || if is_tight { too_slow() } else { caller.too_late("decoded", deadline) };
         let is_live = options.priority != Priority::BACKGROUND;
-        let decode_for_all = async |index: usize, file: Bytes| {
-            let (takes, end_by) = (times[index], deadline - kept);
-            let work = match needs[index] {
+        let decode_for_all = async |File { place, bytes: file, takes, need }| {
+            let end_by = deadline - kept;
+            let work = match need {
                 _ if !is_live => Work::BackgroundPhoto,
                 Need { is_original: true, has_tiles: true, .. } => Work::TiledOriginal,
                 Need { is_original: true, is_apart: true, .. } => Work::OriginalApart,
@@ -170,7 +191,7 @@ impl Edge {
             let turn = OptionFuture::from(shared.as_ref().map(|it| it.take_turn(work)));
             let turn = timeout_at((end_by - takes - TIMER_SLACK).into(), turn).await;
             let _turn = turn.map_err(|_| too_late())?;
-            let room = self.pixels.take(self.access.holder(caller.tenant), is_live, needs[index]);
+            let room = self.pixels.take(self.access.holder(caller.tenant), is_live, need);
             let room = timeout_at((end_by - 2 * takes - TIMER_SLACK).into(), room).await;
             let room = room.map_err(|_| busy())?;
             // Bands take more CPU in all, so they are only for cores that no other photo wants.
@@ -178,10 +199,10 @@ impl Edge {
             // One that could not finish on busy cores anyway keeps off them, unless background work
             // would then go before it (journal 4203).
             let gives_way = is_live
-                && needs[index].is_original
+                && need.is_original
                 && timeout < BUSY_SHARE * takes
                 && !self.workers.has_background_photos();
-            let (bundles, place) = (bundles.clone(), places[index]);
+            let bundles = bundles.clone();
             let counted = self.dispatcher.meter.decoding();
             let decode = move || {
                 let placed = views(&bundles, &file)?.into_iter();
@@ -205,13 +226,13 @@ impl Edge {
             rows.into_iter().map(|row| self.memory_of(caller.tenant).hold(row)).collect()
         };
         let own = bundles.iter().position(|it| Arc::ptr_eq(it, bundle)).expect("it is among them");
-        let decode = async |(index, file)| match first {
+        let decode = async |file| match first {
             Some(rows) => {
-                let rows = rows.get_or_try_init(|| decode_for_all(index, file));
+                let rows = rows.get_or_try_init(|| decode_for_all(file));
                 let rows = timeout_at((deadline - TIMER_SLACK).into(), rows).await;
                 Ok(rows.map_err(|_| too_late())??[own].clone())
             }
-            None => decode_for_all(index, file).await.map(|mut rows: Vec<_>| rows.swap_remove(own)),
+            None => decode_for_all(file).await.map(|mut rows: Vec<_>| rows.swap_remove(own)),
         };
 
         if decoding + kept + TIMER_SLACK > timeout {
@@ -232,9 +253,23 @@ impl Edge {
             let delay = caller.delay(deadline).filter(|delay| delay.took > decoding);
             return Err(delay.map_or_else(too_slow, |it| Error::too_late("read").because(it.cause)));
         }
-        let files = stream::iter(files.into_iter().enumerate());
-        files.map(decode).buffered(at_once).try_collect().await
+        let decodings = Vec::from_iter(files.into_iter().map(|it| (it.place, decode(it))));
+        bad_files.extend(decode_each(request, decodings, at_once).await?);
+        Ok(bad_files)
     }
+}
+
+/// Runs so many `at_once`, until one fails in a way that fails the whole request.
+pub(super) async fn decode_each<F: Future<Output = Result<Bytes, Error>>>(
+    request: &Request,
+    decodings: Vec<(usize, F)>,
+    at_once: usize,
+) -> Result<Decoded, Error> {
+    let run = async |(place, decoding): (usize, F)| match decoding.await {
+        Err(why) if !request.spares_others(&why) => Err(why),
+        row => Ok((place, row)),
+    };
+    stream::iter(decodings).map(run).buffered(at_once).try_collect().await
 }
 
 /// A photo that may leave the model too little time can still have a smaller job.

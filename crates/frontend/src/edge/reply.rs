@@ -13,7 +13,7 @@ use super::selection::Source;
 use super::tensors::Tensor;
 use crate::dispatch::{Prediction, Reconstructed};
 
-type Row = Result<Prediction, Miss>;
+type Row = Result<Prediction, Reason>;
 
 pub struct Reply {
     pub bundle: Arc<Bundle>,
@@ -35,12 +35,18 @@ pub enum Parameter<'a> {
 impl Reply {
     /// A refused row refuses the whole request unless the client allowed otherwise: one that
     /// takes the argmax of every row would read a row of NaN as class 0, which is a guess.
-    pub fn new(request: Request, rows: Vec<Row>, lease: Lease) -> Result<Self, Error> {
-        let Request { target: Target { bundle, .. }, id, options, selection, .. } = request;
-        let refusals = || rows.iter().filter_map(|row| row.as_ref().err());
+    pub fn new(
+        request: Request,
+        rows: Vec<Result<Prediction, Miss>>,
+        lease: Lease,
+    ) -> Result<Self, Error> {
+        let Request { target: Target { bundle, .. }, id, options, selection, bad_files, .. } =
+            request;
+        let asked = || rows.iter().enumerate().filter(|(at, _)| !bad_files.contains_key(at));
+        let refusals = || asked().filter_map(|(_, row)| row.as_ref().err());
         // Rows that crash their servers leave none for the others, and a proxy must not retry that.
         match refusals().min_by_key(|it| it.refusal == Refusal::Overloaded) {
-            Some(&miss) if refusals().count() == rows.len() => return Err(miss.into()),
+            Some(&miss) if refusals().count() == asked().count() => return Err(miss.into()),
             Some(&Miss { refusal, cause }) if !options.allow_partial => {
                 let advice = format!(
                     "{} of {} rows were refused: {refusal}. Set the parameter `allow_partial` \
@@ -52,6 +58,10 @@ impl Reply {
             }
             _ => {}
         }
+        let with_reason = |(at, row): (usize, Result<_, Miss>)| {
+            row.map_err(|it| bad_files.get(&at).map_or(Reason::Refused(it.refusal), |it| it.reason))
+        };
+        let rows: Vec<Row> = rows.into_iter().enumerate().map(with_reason).collect();
         // A request that names another output is never given a reconstruction, so it loses none.
         let is_exact = !rows.iter().any(|row| reconstruction(row).is_some());
         let wanted = selection.outputs.iter().filter(|it| is_exact || it.source == Source::Scores);
@@ -101,10 +111,7 @@ impl Reply {
             ]);
         }
         if self.rows.iter().any(Result::is_err) {
-            parameters.push((
-                "row_reasons",
-                self.by_row(|row| Some(row.as_ref().err()?.refusal.reason())),
-            ));
+            parameters.push(("row_reasons", self.by_row(|row| Some(row.as_ref().err()?.word()))));
         }
         parameters
     }

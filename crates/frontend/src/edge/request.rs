@@ -1,5 +1,6 @@
 //! A request that has been checked against its model, whichever transport brought it.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -67,6 +68,8 @@ pub struct Request {
     pub rows: Vec<Bytes>,
     /// Its rows are still files, which must be decoded.
     pub is_photos: bool,
+    /// The files that [spoil no other](Self::spares_others), by their places. Their rows are empty.
+    pub bad_files: BTreeMap<usize, Error>,
     /// It is one photo and model of a larger request.
     pub shared: Option<Arc<Shared>>,
     /// Its part of the memory that the larger request has for outputs.
@@ -156,7 +159,8 @@ impl Request {
             rows.iter().map(|row| if is_photos { spec.size().values() } else { row.len() });
         check_fits_a_job(longest.max().unwrap_or(0))?;
         let id = id.filter(|id| !id.is_empty()).map(Arc::from);
-        Ok(Self { target, id, options, selection, rows, is_photos, shared: None, set_aside: None })
+        let (bad_files, shared, set_aside) = Default::default();
+        Ok(Self { target, id, options, selection, rows, is_photos, bad_files, shared, set_aside })
     }
 
     /// Counts the rows against `memory`, unless they are part of `body`, which is counted already.
@@ -194,8 +198,25 @@ impl Request {
         Writing(self.selection.time_to_write(&sizes))
     }
 
+    /// Whether some rows may be answered though others are not.
+    pub fn may_be_partial(&self) -> bool {
+        self.options.allow_partial && self.rows.len() > 1
+    }
+
+    /// Whether this `error` about one of its files leaves the others to be answered.
+    pub fn spares_others(&self, error: &Error) -> bool {
+        self.may_be_partial() && !matches!(error.reason, Reason::Refused(_))
+    }
+
+    /// Puts what has become of a file in its place.
+    pub fn set_row(&mut self, place: usize, row: Result<Bytes, Error>) {
+        self.rows[place] = row.map_err(|why| self.bad_files.insert(place, why)).unwrap_or_default();
+    }
+
+    /// One for each row that is no bad file.
     pub fn inputs(&self) -> impl Iterator<Item = Input> {
-        self.rows.iter().zip(0..).map(|(data, row)| Input::new(data.clone(), self.id.clone(), row))
+        let sound = self.rows.iter().enumerate().filter(|(at, _)| !self.bad_files.contains_key(at));
+        sound.map(|(at, data)| Input::new(data.clone(), self.id.clone(), at as u32))
     }
 }
 
