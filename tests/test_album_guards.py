@@ -49,7 +49,9 @@ def test_other_photos_do_not_wait_for_all_of_a_patient_albums(nodes):
         assert kinds(whole.result()[1]) == ["exact"] * 256
 
 
-@pytest.mark.parametrize("route, form", [("embed?", "embedding"), ("classify?top=50000&", "logits")])
+@pytest.mark.parametrize(
+    "route, form", [("embed?", "embedding"), ("classify?top=50000&", "logits")]
+)
 def test_an_album_whose_answers_cannot_fit_is_told_how_many_would(nodes, tmp_path, route, form):
     steps = [constant("copies", [1, 5000]), node("Tile", ["raw", "copies"], ["wide"])]
     wide = ending_in(tmp_path / "m.onnx", steps, ["wide"])
@@ -81,7 +83,9 @@ def test_background_work_beyond_its_memory_is_put_down_to_its_client(nodes):
     with ExitStack() as stack:
         for _ in range(3):
             stack.enter_context(connect(fleet.http)).sendall(post_head(15 << 20) + bytes(14 << 20))
-        cause = wait_until(lambda: request(fleet, BACKGROUND, PHOTOS[0])[1].get("cause"), "a refusal")
+        cause = wait_until(
+            lambda: request(fleet, BACKGROUND, PHOTOS[0])[1].get("cause"), "a refusal"
+        )
         assert cause == "client"
 
 

@@ -51,7 +51,6 @@ def test_a_frontend_that_starts_while_its_servers_are_paused_holds_a_patient_que
     final_check(all((reason := reason_in_a_pause()) is None for _ in range(4)), reason)
 
 
-@open_bug("a compressed body does not show how long it may wait")
 def test_a_compressed_malformed_request_is_told_so_during_a_short_reload(nodes, etcd, images):  # noqa: F811
     nodes.run("deploy", DEMO_BUNDLE)
     (server := nodes.server(lanes=2)).ready()
@@ -80,4 +79,4 @@ def test_a_compressed_malformed_request_is_told_so_during_a_short_reload(nodes, 
             cache.unlink()
             return read_response(connection)[1]["reason"]
 
-    final_check(all((reason := reason_in_a_restore()) == "bad_input" for _ in range(4)), reason)
+    assert [reason_in_a_restore() for _ in range(4)] == ["bad_input"] * 4

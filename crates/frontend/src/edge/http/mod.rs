@@ -174,25 +174,10 @@ async fn answer(
     caller: &mut Caller,
 ) -> Result<Response, Error> {
     let digest = ContentDigest::from_headers(&head.headers)?.map(|it| (it, body.clone()));
-    let (mut encoding, mut target) = (Encoding::Identity, None);
+    let mut encoding = Encoding::Identity;
     if route.infers() {
         check_headers(&head.headers)?;
         encoding = Encoding::from_header(head.headers.get(CONTENT_ENCODING))?;
-        let peek = || {
-            let model = route.model.map(Into::into).or(listed_models(head)).unwrap_or_default();
-            // For all that we know, a `timeout` that does not show is short.
-            let hidden = (encoding != Encoding::Identity).then_some(Duration::ZERO);
-            (model.into(), peek_timeout(head, &encoding.start_of(&body)).or(hidden))
-        };
-        edge.wait_for_reload(caller, peek).await;
-        if let (Action::Infer, Some(model)) = (route.action, route.model) {
-            head.uri.query().map_or(Ok(()), check_query)?;
-            let found = edge.target(model, route.version, caller.earlier_bundle(0));
-            target = Some(found.inspect_err(|_| {
-                let rows = decode::declared_rows(&encoding.start_of(&body));
-                caller.entry.has_rows(rows, edge.settings.max_batch);
-            })?);
-        }
     }
     let peek =
         |start: &Bytes| match (peek_timeout(head, start), edge.usual_timeout_at(head, route.model))
@@ -203,9 +188,18 @@ async fn answer(
             (timeout, usual) => Allowed::Known(timeout.unwrap_or(usual)),
         };
     let body = edge.unpack(digest, (body, encoding), caller, peek).await?;
-    let target = match (target, route.action) {
-        (Some(target), _) => target,
-        (_, Action::Photo(gives)) => {
+    if route.infers() {
+        let model = || route.model.map(Into::into).or(listed_models(head)).unwrap_or_default();
+        edge.wait_for_reload(caller, || (model().into(), peek_timeout(head, &body))).await;
+    }
+    let target = match (route.action, route.model) {
+        (Action::Infer, Some(model)) => {
+            head.uri.query().map_or(Ok(()), check_query)?;
+            edge.target(model, route.version, caller.earlier_bundle(0)).inspect_err(|_| {
+                caller.entry.has_rows(decode::declared_rows(&body), edge.settings.max_batch);
+            })?
+        }
+        (Action::Photo(gives), _) => {
             let named = (route.model, route.version);
             return Box::pin(photo::answer(edge, gives, named, head, body, caller)).await;
         }
