@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use tailcut_core::frontend::Priority;
 use tailcut_transport::error::{Error, Reason};
 use tailcut_transport::memory::Lease;
 use tailcut_transport::models::{Listed, MOST_MODELS, models_in};
@@ -71,6 +72,7 @@ impl Edge {
         caller.proxy_call.as_ref().inspect(|it| it.set_deadline(deadline));
 
         let (count, first) = (photos * models.len(), &requests[0].target.bundle.clone());
+        caller.entry.set_background(requests[0].options.priority == Priority::BACKGROUND);
         let (footprint, decoded_at_once) =
             Footprint::of_album(&mut requests, photos, self, caller.tenant).inspect_err(|_| {
                 caller
