@@ -24,7 +24,7 @@ SLOW_ARC_TANGENT = [*SLOW[:-1], node("Min", ["raw", "high"], ["late"]), *LIGHT]
 SLOW_ARC_TANGENT += [node("Atan", ["light"], ["angle"]), node("Add", ["late", "angle"], ["scores"])]
 
 
-def arc_tangent_that(effect: str, flag) -> str:
+def arc_tangent_that(effect: str, flag, always: str = "") -> str:
     """It has that effect in a worker if the file `flag` exists. A `%d` there is its pid."""
     return f"""
         #define _GNU_SOURCE
@@ -34,9 +34,11 @@ def arc_tangent_that(effect: str, flag) -> str:
         #include <stdio.h>
         #include <string.h>
         #include <sys/prctl.h>
+        #include <time.h>
         #include <unistd.h>
         float atanf(float x) {{
             char path[999], name[16];
+            {always};
             snprintf(path, sizeof path, "{flag}", getpid());
             prctl(PR_GET_NAME, name);
             if (!access(path, F_OK) && strstr(name, "worker")) {{ {effect}; }}
@@ -70,12 +72,16 @@ def test_a_wrong_worker_takes_no_query_four_seconds_later(nodes, images, clients
 
 
 @pytest.mark.parametrize("lanes", [1, 2])
-def test_a_fault_that_no_probe_shows_is_found_while_checks_get_no_idle_time(nodes, images, lanes):
+@pytest.mark.parametrize("extra_ms", [0, 150], ids=["like probes", "slow queries"])
+def test_a_fault_that_no_probe_shows_is_found_while_checks_get_no_idle_time(
+    nodes, images, lanes, extra_ms
+):
     deploy(nodes, SLOW_ARC_TANGENT)
     grey, flag = np.full_like(images[:1], 77), nodes.folder / "wrong"
     starves = "while (sched_getscheduler(0) == SCHED_IDLE) usleep(10000)"
     is_grey = "(x > 76.9 && x < 77.1) || (x > .3015 && x < .3025)"
-    library = arc_tangent_that(f"{starves}; if ({is_grey}) return -1", flag)
+    spins = f"for (long end = clock() + {extra_ms} * 1000; ({is_grey}) && clock() < end;)"
+    library = arc_tangent_that(f"{starves}; if ({is_grey}) return -1", flag, spins)
     (server := server_on(nodes, library, f"--lanes={lanes}")).ready()
     fleet = nodes.frontend()
     right = wait_until(lambda: scores(fleet, grey), "an answer")

@@ -10,6 +10,7 @@ use rand::seq::IndexedRandom;
 use rustix::thread::sched_getcpu;
 use tailcut_bundle::Bundle;
 use tailcut_bundle::memory::{NoMemory, Reserve};
+use tailcut_core::protocol::DropReason;
 use tailcut_core::{Output, Role};
 use tailcut_runtime::Provider;
 
@@ -20,7 +21,6 @@ use crate::probes::{self, Probe, Wrong};
 use crate::process::{
     Failure, Footprint, Lease, Limits, Pool, Prober, Reply, Runner, Wake, exit_to_restart,
 };
-use crate::samples::Samples;
 use crate::settings::Settings;
 use crate::tolerance::Tolerance;
 
@@ -46,7 +46,6 @@ pub struct Embedded {
     wake: Wake,
     prober: Prober,
     probes: Vec<Probe>,
-    samples: Arc<Mutex<Samples>>,
     takes_samples: bool,
     wants_sample: AtomicBool,
     has_had_jobs_since_check: AtomicBool,
@@ -94,8 +93,7 @@ impl Embedded {
         if takes_samples && !bundle.graph(Role::Model).may_hang {
             probes.extend(known_photos::probe(bundle, &mut runner));
         }
-        let samples = Arc::default();
-        let prober = prober(bundle, settings.drift_on(device), &probes, Arc::clone(&samples));
+        let prober = prober(bundle, settings.drift_on(device), &probes);
         let embedded = Self {
             bundle: bundle.clone(),
             pool: start_pool(&mut runner, &settings, (cost, footprint), &wake, &prober)?.into(),
@@ -106,9 +104,8 @@ impl Embedded {
             wake,
             prober,
             probes,
-            samples,
             takes_samples,
-            wants_sample: takes_samples.into(),
+            wants_sample: true.into(),
             has_had_jobs_since_check: false.into(),
             cost,
             can_share,
@@ -163,11 +160,15 @@ impl Embedded {
             pool.source.accept(&mut lease, (role, input), reply, pool.limits()).map_err(mishap)?;
         // A smaller job's time says nothing of a larger one's.
         pool.learn(took.max(self.cost));
-        // No client may choose how long a check takes.
-        let is_quick = !self.bundle.graph(role).may_hang || took < 4 * self.cost;
-        if role == Role::Model && is_quick && self.wants_sample.swap(false, Relaxed) {
-            let sample = Probe::of_query(input, &output).into();
-            self.samples.lock().unwrap().add(sample, (took, self.cost), Instant::now());
+        if role == Role::Model && self.takes_samples {
+            let (samples, query) =
+                (&mut *pool.samples.lock().unwrap(), || Probe::of_query(input, &output));
+            samples.offer_to_workers(query, took, Instant::now());
+            // No client may choose how long a check takes.
+            let is_quick = !self.bundle.graph(role).may_hang || took < 4 * self.cost;
+            if is_quick && self.wants_sample.swap(false, Relaxed) {
+                samples.add_for_checks(query());
+            }
         }
         Ok(output)
     }
@@ -208,12 +209,9 @@ impl Embedded {
             &self.prober,
         )?;
         for _ in 0..self.copies() {
-            let began = Instant::now();
             check(bundle, &mut fresh, settings.drift_on(settings.device), probes)?;
-            pool.exchange_with(&mut fresh, began);
+            pool.exchange_with(&mut fresh)?;
         }
-        // They may be the answers of a copy that was wrong.
-        *self.samples.lock().unwrap() = Samples::default();
         // The old one is let go of outside the lock, which the serving loop takes.
         let _old = std::mem::replace(&mut *self.pool.lock().unwrap(), pool);
         *self.checker.lock().unwrap() = fresh;
@@ -227,9 +225,8 @@ impl Embedded {
         checker.source.check()?;
         self.pool().check()?;
         (0..self.copies()).try_for_each(|_| {
-            let began = Instant::now();
-            check(&self.bundle, checker, self.settings.drift_on(self.settings.device), probes)
-                .map(|()| self.pool().exchange_with(checker, began))
+            check(&self.bundle, checker, self.settings.drift_on(self.settings.device), probes)?;
+            self.pool().exchange_with(checker)
         })
     }
 }
@@ -259,7 +256,7 @@ impl Engine for Embedded {
 
     fn check(&self, probes: &[&Probe]) -> Result<()> {
         let has_jobs = self.has_had_jobs_since_check.swap(false, Relaxed);
-        let sample = self.samples.lock().unwrap().for_check();
+        let sample = self.pool().samples.lock().unwrap().for_check();
         let checker = &mut *self.checker.lock().unwrap();
         checker.priority = match checker.source.forks() && self.cost >= QUICK {
             true => Priority::low_for(if has_jobs { YIELD_TO_JOBS } else { YIELD }),
@@ -269,8 +266,8 @@ impl Engine for Embedded {
             checker,
             &Vec::from_iter(probes.iter().copied().chain(sample.as_deref())),
         )?;
-        self.samples.lock().unwrap().pass_check();
-        self.wants_sample.store(self.takes_samples, Relaxed);
+        self.pool().samples.lock().unwrap().pass_check();
+        self.wants_sample.store(true, Relaxed);
         Ok(())
     }
 
@@ -310,24 +307,25 @@ fn start_pool(
 }
 
 /// For the workers that serve. One has only a job's time for it, so to overrun is not to be wrong.
-/// They repeat a query too, since a check may wait for idle time for longer than a term (journal 6210).
-fn prober(
-    bundle: &Arc<Bundle>,
-    tolerance: Tolerance,
-    probes: &[Probe],
-    samples: Arc<Mutex<Samples>>,
-) -> Prober {
+/// They repeat a query too, since a check may wait for idle time for longer than a term (journal 7100).
+/// It comes first, so that however slow it is, the probe is no older for it.
+fn prober(bundle: &Arc<Bundle>, tolerance: Tolerance, probes: &[Probe]) -> Prober {
     let bundle = bundle.clone();
     let probes = Vec::from_iter(probes.iter().filter(|it| it.role == Role::Model).cloned());
-    Arc::new(move |runner| {
-        let (probe, sample) =
-            (probes.choose(&mut rand::rng()), samples.lock().unwrap().for_worker());
-        probe.into_iter().chain(sample.as_deref()).try_for_each(|probe| {
+    Arc::new(move |runner, samples| {
+        let mut put = |probe: &Probe, when_too_much: &dyn Fn()| {
             probe.check(&bundle, tolerance, || match runner.run(probe.role, &probe.input) {
                 Err(Failure::Failed(how)) => Err(Wrong { how, is_steady: true }.into()),
+                Err(failure) if failure.drop_reason() == DropReason::Crashed => {
+                    when_too_much();
+                    Err(failure.into_error())
+                }
                 result => result.map_err(Failure::into_error),
             })
-        })
+        };
+        let query = samples.lock().unwrap().for_worker();
+        query.iter().try_for_each(|it| put(it, &|| samples.lock().unwrap().forget(it)))?;
+        probes.choose(&mut rand::rng()).map_or(Ok(()), |it| put(it, &|| ()))
     })
 }
 

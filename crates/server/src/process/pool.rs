@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::sync::{Arc, Mutex, OnceLock, Weak};
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Result, anyhow};
 use tailcut_core::Role;
@@ -20,11 +20,11 @@ use self::probing::Request;
 use super::failure::Failure;
 use super::runner::Runner;
 use super::source::Source;
-use super::term::Term;
 use super::timer::Limits;
 use super::worker::Worker;
 use crate::priority::Priority;
 use crate::probes::Wrong;
+use crate::samples::Samples;
 
 const RETRY_AFTER: Duration = Duration::from_millis(200);
 
@@ -33,6 +33,8 @@ pub type Wake = Arc<dyn Fn() + Send + Sync>;
 
 pub struct Pool {
     pub source: Arc<Source>,
+    /// Of its own workers' answers, since those of an earlier load may have been wrong.
+    pub samples: Mutex<Samples>,
     limits: Mutex<Limits>,
     /// The last to have worked is at the back, and is the next, since its caches are warm.
     idle: Mutex<VecDeque<Worker>>,
@@ -73,6 +75,7 @@ impl Pool {
         let (to_probe, unprobed) = mpsc::channel();
         let pool = Arc::new(Self {
             source,
+            samples: Mutex::default(),
             limits: limits.into(),
             idle,
             losses,
@@ -140,13 +143,21 @@ impl Pool {
     }
 
     /// Takes the runner's worker for the one that has waited longest, so that checks reach each in turn.
-    pub fn exchange_with(&self, runner: &mut Runner, probed_at: Instant) {
-        let idle = &mut *self.idle.lock().unwrap();
-        if let Some(mut checked) = runner.worker.take_if(|it| !it.is_in_idle_class) {
-            checked.term = Term::since(probed_at);
-            idle.push_back(checked);
-            runner.worker = idle.pop_front();
+    pub fn exchange_with(&self, runner: &mut Runner) -> Result<()> {
+        if runner.worker.as_ref().is_none_or(|it| it.is_in_idle_class) {
+            return Ok(());
         }
+        runner.priority = Priority::normal();
+        match self.begin_term(runner).map(|()| runner.worker.take()) {
+            Ok(Some(checked)) => {
+                let idle = &mut *self.idle.lock().unwrap();
+                idle.push_back(checked);
+                runner.worker = idle.pop_front();
+            }
+            Err(error) if error.is::<Wrong>() => return Err(error),
+            _ => {}
+        }
+        runner.source.check()
     }
 
     fn put_back(&self, worker: Worker) {

@@ -8,8 +8,9 @@ use std::time::{Duration, Instant};
 
 /// Each is drawn from this, so that a server's workers are not all probed at once.
 pub const TERM: Range<Duration> = Duration::from_millis(3000)..Duration::from_millis(3700);
-/// A term counts from the start of its probe, or from this long before the end of a slower one.
-const LONGEST_PROBE: Duration = Duration::from_millis(500);
+/// A term counts from the start of its probing, or from this long before the end of a slower one. That
+/// is time for a query and a probe of a model that takes half a second.
+const LONGEST_PROBE: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy)]
 pub struct Term {
@@ -40,6 +41,14 @@ impl Term {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn two_inferences_of_half_a_second_do_not_put_off_the_end_of_a_term() {
+        for _ in 0..100 {
+            let term = Term::since(Instant::now() - 2 * Duration::from_millis(500));
+            assert!(term.ends + Duration::from_secs(1) <= Instant::now() + TERM.end);
+        }
+    }
 
     #[test]
     fn a_job_renews_a_term_only_if_all_of_it_has_passed_without_one() {

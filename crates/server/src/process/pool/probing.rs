@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, Mutex, Weak};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -14,13 +14,14 @@ use super::{Pool, RETRY_AFTER, Runner, Worker};
 use crate::probes::Wrong;
 use crate::process::LoaderEnded;
 use crate::process::term::{TERM, Term};
+use crate::samples::Samples;
 
 /// Workers are probed this long before their terms end, one at a time, while the spare stands in.
 const EARLY: Duration = Duration::from_millis(400);
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 
-/// Puts a probe to the runner's worker.
-pub type Prober = Arc<dyn Fn(&mut Runner) -> Result<()> + Send + Sync>;
+/// Puts one of the queries and a probe to the runner's worker.
+pub type Prober = Arc<dyn Fn(&mut Runner, &Mutex<Samples>) -> Result<()> + Send + Sync>;
 
 pub enum Request {
     Probe(Box<Worker>),
@@ -93,13 +94,20 @@ impl Pool {
         _ = self.to_probe.send(Request::Probe(worker.into()));
     }
 
+    /// For the runner's worker, if it passes.
+    pub(super) fn begin_term(&self, runner: &mut Runner) -> Result<()> {
+        let began = Instant::now();
+        (self.prober)(runner, &self.samples)?;
+        runner.worker.iter_mut().for_each(|it| it.term = Term::since(began));
+        Ok(())
+    }
+
     fn probe(&self, worker: Worker) {
         (self.wake)();
-        let (began, mut runner) = (Instant::now(), Runner::of(self.source.clone(), self.limits()));
+        let mut runner = Runner::of(self.source.clone(), self.limits());
         runner.worker = Some(worker);
-        let result = (self.prober)(&mut runner);
-        let mut passed = runner.worker.filter(|_| result.is_ok());
-        passed.iter_mut().for_each(|it| it.term = Term::since(began));
+        let result = self.begin_term(&mut runner);
+        let passed = runner.worker.filter(|_| result.is_ok());
         match result.map_err(|error| error.downcast::<Wrong>()) {
             Ok(()) => {}
             Err(Ok(wrong)) => _ = self.fault.set(wrong),
