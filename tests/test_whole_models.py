@@ -195,3 +195,18 @@ def test_a_model_keeps_its_weights_when_renamed_but_gets_no_other_models(nodes, 
     nodes.run("deploy", model, "--form=logits")
     model.with_name("other.onnx").symlink_to(DEMO_BUNDLE / "model.onnx")
     assert "may be a secret" in nodes.run("deploy", model, "--form=logits", check=False).stderr
+
+
+@pytest.mark.parametrize("location", ["weights.bin", "other/model.bin"])
+@pytest.mark.parametrize("owner", ["onnx", "xml"])
+def test_a_model_gets_no_weights_that_a_neighbour_has_a_claim_to(nodes, tmp_path, location, owner):
+    model = export(tmp_path / "home", "initializer", location)
+    (weights := model.parent / location).parent.mkdir(exist_ok=True)
+    weights.write_bytes(BIAS.tobytes())
+    model.with_name("copy.onnx").write_bytes(model.read_bytes())
+    nodes.run("deploy", model, "--form=logits")
+    neighbour = export(tmp_path / "theirs", "constant", weights.name)
+    neighbour.rename(
+        weights.with_name("own.onnx") if owner == "onnx" else weights.with_suffix(".xml")
+    )
+    assert "distrust the model" in nodes.run("deploy", model, "--form=logits", check=False).stderr

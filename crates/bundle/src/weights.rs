@@ -3,9 +3,10 @@
 //! of a server's.
 
 use std::collections::BTreeSet;
+use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::io::{Read, Seek, SeekFrom};
-use std::path::{Component, Path};
+use std::path::{Component, Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use prost::Message;
@@ -24,6 +25,9 @@ const ODD_ONE_IN: usize = 12;
 /// How the names of binary keys and stores of secrets end.
 const SECRETS: [&str; 12] =
     ["der", "key", "p8", "p12", "pfx", "pk8", "jks", "keystore", "keytab", "gpg", "kdbx", "db"];
+
+/// How the graphs of OpenVINO, ncnn and Darknet end. Their weights lie beside them under the same stem.
+const OTHER_GRAPHS: [&str; 3] = ["xml", "param", "cfg"];
 
 const OPERATOR: u32 = 4;
 const RAW_DATA: u32 = 9;
@@ -87,7 +91,9 @@ pub fn as_one_file(model: Vec<u8>, path: &Path) -> Result<(Vec<u8>, BTreeSet<Str
         let place = Place::decode(tensor)?;
         let values = place.read(path, room)?;
         room -= values.len() as u64;
-        files.insert(place.file()?.to_owned());
+        if files.insert(place.file()?.to_owned()) {
+            check_no_other_owner(path, Path::new(place.file()?))?;
+        }
         let mut copy = Vec::new();
         for Field { tag, whole, .. } in fields(tensor)? {
             if ![RAW_DATA, EXTERNAL_DATA, DATA_LOCATION].contains(&tag) {
@@ -213,16 +219,49 @@ fn is_named_as_weights(path: &Path, model: &Path) -> bool {
     if let Some((stem, _)) = name.split_once(".onnx") {
         // It may keep the name that the model had, but not be another's.
         let owner = path.with_file_name(format!("{stem}.onnx"));
-        let length = |path: &Path| path.metadata().ok().map(|it| it.len());
-        let is_copy =
-            || length(&owner) == length(model) && fs::read(&owner).ok() == fs::read(model).ok();
-        return !owner.exists() || is_copy();
+        return !owner.exists() || is_copy(&owner, model);
     }
     let (stem, ending) = name.split_once('.').unwrap_or((&name, "data"));
     // The onnx package makes up a UUID.
     let is_uuid = stem.split('-').map(str::len).eq([8, 4, 4, 4, 12]);
     (is_uuid || ["model", "weights"].contains(&stem))
         && ["bin", "data", "pb", "weights"].contains(&ending)
+}
+
+fn is_copy(one: &Path, other: &Path) -> bool {
+    let length = |path: &Path| path.metadata().ok().map(|it| it.len());
+    length(one) == length(other) && fs::read(one).ok() == fs::read(other).ok()
+}
+
+/// A name such as `weights.bin` does not say whose they are, so no other model may have a claim to them.
+fn check_no_other_owner(model: &Path, name: &Path) -> Result<()> {
+    let folder = Path::new(".").join(model.parent().unwrap_or(model)).canonicalize()?;
+    let weights = folder.join(name).canonicalize()?;
+    let own_name = format!("{}.onnx", model.file_stem().unwrap_or_default().display());
+    if weights.file_name().is_some_and(|it| it.to_string_lossy().starts_with(&own_name))
+        && weights.parent() == Some(&folder)
+    {
+        return Ok(());
+    }
+    let has_claim = |other: &PathBuf| match other.extension().and_then(OsStr::to_str) {
+        Some("onnx") if other.is_file() && !is_copy(other, model) => {
+            let names = fs::read(other).ok().and_then(|it| files_named(&it).ok());
+            let mut paths = names.into_iter().flatten().map(|it| other.with_file_name(it));
+            paths.any(|it| it.canonicalize().is_ok_and(|it| it == weights))
+        }
+        Some(ending) => OTHER_GRAPHS.contains(&ending) && weights.with_extension(ending) == *other,
+        None => false,
+    };
+    let folders =
+        weights.ancestors().skip(1).take_while(|it| it.starts_with(&folder) && *it != folder);
+    let entries = folders.chain([&*folder]).filter_map(|it| fs::read_dir(it).ok()).flatten();
+    match entries.flatten().map(|it| it.path()).find(has_claim) {
+        Some(other) => bail!(
+            "it takes {name:?} for weights, but those may be {other:?}'s\nhint: distrust the model. \
+             If they are its weights too, copy it with them to a folder of its own"
+        ),
+        None => Ok(()),
+    }
 }
 
 /// A download often lands beside tokens and keys. Most are text, which no run of weights is.
