@@ -14,7 +14,6 @@ from backends.stand_in import StandIn
 from clients import INFER, json_request, request
 from fleets import DEMO_BUNDLE, TAILCUT, wait_until
 from nodes import ANY_PORT
-from open_bugs import final_check, open_bug
 from processes import is_alive, named, with_descendants
 from test_fault_model import ARC_TANGENT
 from test_known_answers import on, scores, server_on
@@ -69,7 +68,6 @@ def test_nor_is_one_that_met_a_full_memory(nodes):
     assert request(fleet, INFER, json_request(image))[1].get("reason") is None
 
 
-@open_bug("a holder that is only slow looks the same, and would still take its room")
 def test_a_job_with_large_tensors_does_not_wait_for_a_frozen_workers_turn(nodes):
     steps = [*LIGHT, constant("dark", np.float32(0.5)), node("Less", ["light", "dark"], ["is_odd"])]
     steps += [constant("large", [1 << 21]), constant("small", [2]), node("Sin", ["light"], ["s0"])]
@@ -84,8 +82,7 @@ def test_a_job_with_large_tensors_does_not_wait_for_a_frozen_workers_turn(nodes)
     for name in LIMITS:
         fcntl.flock(nodes.enter_context((nodes.folder / "cgroup" / name).open()), fcntl.LOCK_EX)
     status, answer = request(fleet, INFER, json_request(BLACK, {"timeout": 3_000_000}))
-    assert status == 200 or answer["reason"] == "deadline"
-    final_check(status == 200, answer)
+    assert status == 200, answer
 
 
 def test_a_dead_worker_stays_no_zombie_though_no_fork_follows(nodes):

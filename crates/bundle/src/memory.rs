@@ -1,11 +1,10 @@
 //! The memory that this process's cgroup has left for models. At its limit, Kubernetes has the kernel end
 //! every process of the container, so a load must stop a little before.
 
-use std::fs::{self, TryLockError::WouldBlock};
+use std::fs;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, LazyLock, Mutex, Weak};
-use std::thread::sleep;
-use std::time::Duration;
 
 const ROOT: &str = "/sys/fs/cgroup";
 /// This much is kept free, or this part of a smaller limit.
@@ -13,7 +12,7 @@ const MARGIN_BYTES: u64 = 96 << 20;
 const MARGIN_PART: u64 = 8;
 /// No sound job takes this part of the limit.
 const GREEDY_PART: u64 = 4;
-const LONGEST_TURN_MS: u32 = 500;
+const PIECE_BYTES: usize = 2 << 20;
 
 /// The names in one version of the kernel's interface.
 struct Names {
@@ -61,7 +60,7 @@ pub struct Reserve {
     _bytes: Arc<u64>,
 }
 
-#[derive(Debug, thiserror::Error, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, Debug, thiserror::Error, serde::Serialize, serde::Deserialize)]
 #[error(
     "it needs more memory than is left of this node's limit of {limit_mib} MiB\n\
      hint: raise the container's memory limit, or place fewer models on it"
@@ -87,15 +86,12 @@ pub fn room_for_jobs(bytes: u64) -> Result<u64, NoMemory> {
     OURS.room_after(bytes)
 }
 
-/// Has `take` bring in so many bytes for a job, if there is room. The cgroup's processes take turns at
-/// this, or all would count on the same room.
-pub fn take_for_job(bytes: u64, take: impl FnOnce()) -> Result<(), NoMemory> {
-    let limit = OURS.limited.first().and_then(|(dir, it)| fs::File::open(dir.join(it.limit)).ok());
-    let is_taken =
-        |_: &_| limit.as_ref().is_some_and(|it| matches!(it.try_lock(), Err(WouldBlock)));
-    // Its holder may be frozen.
-    (0..LONGEST_TURN_MS).take_while(is_taken).for_each(|_| sleep(Duration::from_millis(1)));
-    room_for_jobs(bytes).map(|_| take())
+/// Has `take` bring in so many bytes for a job, a piece at a time, while there is room for the rest.
+/// Other processes count on the same room, and so each can go beyond it by one piece at most.
+pub fn take_for_job(bytes: usize, mut take: impl FnMut(Range<usize>)) -> Result<(), NoMemory> {
+    (0..bytes).step_by(PIECE_BYTES).try_for_each(|start| {
+        room_for_jobs((bytes - start) as u64).map(|_| take(start..bytes.min(start + PIECE_BYTES)))
+    })
 }
 
 pub fn reserve(bytes: u64) -> Result<Reserve, NoMemory> {

@@ -1,6 +1,7 @@
 //! Under a memory limit, an inference asks for room before it takes far more than its model usually does.
 //! One operator can fill hundreds of megabytes before its server next looks.
 
+use std::ops::Range;
 use std::sync::Mutex;
 
 use tailcut_bundle::memory::{self, NoMemory};
@@ -46,7 +47,7 @@ pub fn take_refusal() -> Option<Refusal> {
 }
 
 /// Whether a new tensor may be used. `touch` brings its pages in, so that the next to ask sees them.
-pub(super) fn allows(bytes: usize, touch: impl FnOnce()) -> bool {
+pub(super) fn allows(bytes: usize, touch: impl FnMut(Range<usize>)) -> bool {
     let usage = &mut *USAGE.lock().unwrap();
     let held = usage.held + bytes;
     if !usage.is_warm {
@@ -56,7 +57,7 @@ pub(super) fn allows(bytes: usize, touch: impl FnOnce()) -> bool {
     }
     if usage.unasked >= STEP_BYTES {
         usage.unasked = 0;
-        if let Err(full) = memory::take_for_job(bytes as u64, touch) {
+        if let Err(full) = memory::take_for_job(bytes, touch) {
             usage.refusal = Some(Refusal { full, wanted_bytes: (held - usage.usual) as u64 });
             return false;
         }

@@ -92,8 +92,10 @@ fn allocate(len: usize) -> Option<Block> {
         let is_sealed = phase() != Phase::Idle;
         let start = if is_sealed { alloc::alloc_zeroed(layout) } else { alloc::alloc(layout) };
         let start = NonNull::new(start)?;
-        let pages = (0..len).step_by(rustix::param::page_size());
-        if !allowance::allows(len, || pages.for_each(|at| start.add(at).write_volatile(0))) {
+        let page = rustix::param::page_size();
+        if !allowance::allows(len, |it| {
+            it.step_by(page).for_each(|at| start.add(at).write_volatile(0));
+        }) {
             alloc::dealloc(start.as_ptr(), layout);
             return None;
         }
