@@ -1,5 +1,7 @@
 """A rolling update halts at a server that cannot do what the others do."""
 
+import os
+
 from fleets import DEMO_BUNDLE, SECOND, copy_of, wait_until
 from monitoring import is_ready
 from nodes import ANY_PORT
@@ -39,3 +41,21 @@ def test_a_server_is_not_ready_while_it_cannot_fetch_a_model_that_another_has(no
     assert not is_ready(new.ready()["metrics"], "/ready")
     (nodes.folder / "away").rename(nodes.folder / "mount")
     wait_until(lambda: is_ready(new.ready()["metrics"], "/ready"), "the fetch")
+
+
+def test_a_server_is_not_ready_while_it_still_fetches_a_model_that_another_has(nodes):
+    shoes = copy_of(SECOND, nodes.folder / "shoes", model="shoes")
+    nodes.run("deploy", DEMO_BUNDLE)
+    nodes.run("deploy", shoes, f"--bundle-store={nodes.folder}/mount")
+    old = nodes.server(lanes=1)
+    wait_until(lambda: is_ready(old.ready()["metrics"], "/ready"), "the old server")
+
+    [stored] = nodes.folder.glob("mount/*/model.onnx")
+    stored.unlink()
+    os.mkfifo(stored)
+    new = nodes.server(f"--cache={nodes.folder}/empty", lanes=1)
+    metrics = new.ready()["metrics"]
+    wait_until(
+        lambda: is_ready(metrics, "/ready") or "not ready" in new.log.read_text(), "its word"
+    )
+    assert not is_ready(metrics, "/ready") and "cannot load" not in new.log.read_text()
