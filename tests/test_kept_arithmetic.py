@@ -256,3 +256,34 @@ def test_a_fleet_that_restarts_with_another_runtime_serves_again(nodes, model):
     log = nodes.start("server", f"--listen={ANY_PORT}", **another_release(nodes)).log.read_text
     wait_until(lambda: "cannot load" in log() or "loaded version" in log(), "its load to end")
     final_check("loaded version" in log(), log())
+
+
+@pytest.mark.parametrize("command", ["record-answers", "deploy"])
+def test_a_version_keeps_its_processor_though_its_answers_are_lost(nodes, images, model, command):
+    on(nodes, processors.SSE)
+    nodes.run("deploy", model, "--compute-as=sse")
+    first, frontend = start(nodes, "first"), nodes.frontend()
+    before = one_answer(frontend, [first], images // 32)
+    stop(first)
+    for it in nodes.folder.glob("store/bundles/*/answers-*"):
+        it.unlink()
+    nodes.run(command, model if command == "deploy" else "fashion")
+    assert one_answer(frontend, [start(nodes, "second")], images // 32) == before
+
+
+def test_a_server_follows_the_second_copy_of_a_precedent_while_the_store_is_down(nodes, model):
+    nodes.run("deploy", model, f"--bundle-store={nodes.folder}/bundles")
+    first = start(nodes, "older", **on(nodes, processors.SSE))
+    wait_until(lambda: list(nodes.folder.glob("bundles/*/precedent-*")), "its second copy")
+    stop(first)
+    # As if it were set only after the next server has looked.
+    precedent(nodes).unlink()
+    away = (nodes.folder / "bundles").rename(nodes.folder / "away")
+    (link := nodes.folder / "link").symlink_to(nodes.folder / "store")
+    flags = [f"--listen={ANY_PORT}", "--lanes=1", f"--cache={nodes.folder}/empty"]
+    (newer := nodes.start("server", *flags, TAILCUT_STORE=str(link))).wait_for_log("cannot load")
+    link.unlink()
+    link.touch()
+    away.rename(nodes.folder / "bundles")
+    newer.wait_for_log("loaded version")
+    assert "is computed as on" in newer.log.read_text()

@@ -7,6 +7,7 @@ import signal
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 import numpy as np
 import pytest
@@ -260,3 +261,33 @@ def test_a_damaged_copy_makes_room_for_its_successor(nodes, image):
     log = server.log.read_text
     wait_until(lambda: "serves again" in log() or "exiting" in log(), "a reload")
     assert "exiting" not in log()
+
+
+def large_model_beside_later_ones(nodes, image, *flags):
+    """A server that has no room for another load of its first model, and that one's loader."""
+    deploy_weights(nodes, 0, 5 << 19, *flags)
+    (server := server_in_500_mib(nodes, image, f"--cidfile={nodes.folder}/id")).ready()
+    [loader] = named("loader", pid_of_container(nodes))
+    for seed in 1, 2:
+        deploy_weights(nodes, seed, 1 << 20)
+        wait_for_loads(server, seed + 1)
+    return server, loader
+
+
+def test_a_model_whose_loader_is_killed_comes_back_though_it_fits_only_first(nodes, images, image):
+    server, loader = large_model_beside_later_ones(nodes, image)
+    os.kill(loader, signal.SIGKILL)
+    server.wait_for_log("cannot be loaded again")
+    ask = partial(request, nodes.frontend(), body=json_request(images[:1]))
+    paths = [f"/v2/models/m{it}/infer" for it in range(3)]
+    wait_until(lambda: all(ask(it)[0] == 200 for it in paths), "all three")
+
+
+def test_new_known_answers_need_no_room_for_a_second_copy(nodes, images, image):
+    server, loader = large_model_beside_later_ones(nodes, image, "--no-known-answers")
+    loads = server.log.read_text().count("loaded version")
+    nodes.run("record-answers", "m0")
+    wait_for_loads(server, loads + 1)
+    assert_serves(nodes.frontend(), images, "m0", "m1", "m2")
+    assert loader in named("loader", pid_of_container(nodes))
+    wait_until(lambda: "known answers" not in nodes.run("status").stdout, "no warning")

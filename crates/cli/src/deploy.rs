@@ -27,9 +27,9 @@ pub struct AnswersArgs {
 }
 
 pub fn record_answers(args: AnswersArgs) -> anyhow::Result<()> {
-    answers::run(args.versions, |bundle, servers| {
+    answers::run(args.versions, |bundle, compute_as, servers| {
         let mut notes = Vec::new();
-        let (bundle, _) = args.recorder.record(bundle, servers, &mut notes)?;
+        let (bundle, _) = args.recorder.record(bundle, compute_as, servers, &mut notes)?;
         notes.iter().for_each(|note| eprintln!("note: {note}"));
         Ok(bundle)
     })
@@ -55,7 +55,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             // Once a server has it, `status` gives its time.
             (bundle, (!found.is_loaded).then(|| args.answers.time(stored)).flatten())
         }
-        stored => args.answers.record(bundle, stored.as_ref(), &found.servers, &mut notes)?,
+        stored => {
+            let kept = (stored.as_ref(), found.compute_as.as_deref());
+            args.answers.record(bundle, kept, &found.servers, &mut notes)?
+        }
     };
     notes.iter().for_each(|note| eprintln!("note: {note}"));
     let described = timing::source::<bare::Args>(&args.deploy.bundle);

@@ -8,7 +8,7 @@ pub mod recorder;
 mod runtime;
 pub mod timing;
 
-pub use library::Library;
+pub use library::{Library, names_a_shortage};
 pub use runtime::{
     Alignment, CodeReader, CodeSeal, Device, Interrupter, Order, Provider, Runtime, allowance,
     allows_kernels, check_arithmetic, imitate, libraries, processor,

@@ -147,3 +147,10 @@ fn entries_starting(dir: &Path, start: &str) -> Vec<PathBuf> {
         .map(|entry| entry.path())
         .collect()
 }
+
+/// Whether an error is for want of a thread or a descriptor. The runtime gives those only in words.
+pub fn names_a_shortage(error: &str) -> bool {
+    ["pthread_create failed", "Resource temporarily unavailable", "Too many open files"]
+        .iter()
+        .any(|words| error.contains(words))
+}

@@ -25,6 +25,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use ort::session::{RunOptions, Session};
+use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 use tailcut_bundle::others::Tensor;
 use tailcut_bundle::{Bundle, BundleError, Endless, MODEL_FILE, Output, PARITY_FILE, floats};
@@ -51,7 +52,7 @@ use crate::library;
 const FILES: [&str; 2] = [MODEL_FILE, PARITY_FILE];
 /// For each of the first runs of a model that may loop.
 const LONGEST_WARM_UP: Duration = Duration::from_secs(60);
-/// A limit is counted in ticks, so that a freeze of the whole process is no hang.
+/// A limit is counted in CPU time, so that a frozen or starved process has no hang. It is read so often.
 const TICKS_TO_LIMIT: u32 = 20;
 
 /// A bundle's models, loaded.
@@ -240,9 +241,14 @@ impl Runtime {
         }
         let ((running, ended), interrupter) = (mpsc::channel::<()>(), self.interrupter());
         let timer = thread::Builder::new().spawn(move || {
-            let goes_on =
-                |_| ended.recv_timeout(limit / TICKS_TO_LIMIT) == Err(RecvTimeoutError::Timeout);
-            (0..TICKS_TO_LIMIT).all(goes_on).then(|| interrupter.interrupt())
+            let (tick, mut worked, mut last) = (limit / TICKS_TO_LIMIT, Duration::ZERO, cpu_time());
+            while worked < limit {
+                ended.recv_timeout(tick).err().filter(|it| *it == RecvTimeoutError::Timeout)?;
+                let before = std::mem::replace(&mut last, cpu_time());
+                worked += tick.min(last.saturating_sub(before));
+            }
+            interrupter.interrupt();
+            Some(())
         })?;
         let result = self.run(role, input);
         drop(running);
@@ -274,6 +280,11 @@ impl Runtime {
             &self.interrupter.0,
         )
     }
+}
+
+/// Of all of this process's threads.
+fn cpu_time() -> Duration {
+    Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default()
 }
 
 /// Of the model, and then of the parity model if there is one.

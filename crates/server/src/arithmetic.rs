@@ -18,7 +18,7 @@ use tailcut_runtime::{Device, allows_kernels, processor};
 use tokio::sync::watch;
 
 use crate::priority::Priority;
-use crate::process::{CannotImitate, record_answers};
+use crate::process::{CannotImitate, is_for_memory, is_the_machines, record_answers};
 use crate::settings::Settings;
 
 pub struct Arithmetic {
@@ -83,8 +83,9 @@ impl Arithmetic {
                 return Err(error);
             }
             // A model that crashes on a probe may still serve. If not, its load will say why.
-            Err(_)
-                if bundle.answers().is_none()
+            Err(error)
+                if !(is_the_machines(&error) || is_for_memory(&error))
+                    && bundle.answers().is_none()
                     && bundle.precedent().is_none_or(|it| it.allows(&native)) =>
             {
                 (bundle, native)
@@ -93,6 +94,16 @@ impl Arithmetic {
         };
         self.report(&bundle, precedent);
         Ok(bundle)
+    }
+
+    /// The `new` bundle with the own answers of the copy that is `loaded`, if those will do for it.
+    pub fn carry_over(&self, loaded: &Bundle, new: &Bundle) -> Option<Bundle> {
+        let own = loaded.own_answers().filter(|_| stays_the_same(loaded, new))?;
+        let bundle = new.clone().with_method(method_of(new)).with_own_answers(own.clone());
+        let mut precedent = Precedent::of(&bundle, own);
+        precedent.method = bundle.method();
+        self.report(&bundle, precedent);
+        Some(bundle)
     }
 
     /// It has the threads of the version's other servers, unless our kernels run all of the model.

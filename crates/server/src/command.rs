@@ -14,6 +14,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use crate::gate::Open;
 use crate::handle::{self, Handle};
 use crate::manager::ModelManager;
+use crate::process::reap_orphans;
 use crate::settings::Settings;
 
 /// How long after saying that it drains a server still takes jobs: many round trips.
@@ -99,7 +100,13 @@ async fn serve<Stopped: Future<Output = anyhow::Result<()>>>(
             is_settled.set(true);
             tailcut_observe::log::announce(ready);
         };
-        tokio::join!(server.accept(listener, acceptor), manager.unload_unwanted(), announce)
+        tokio::join!(
+            server.accept(listener, acceptor),
+            manager.unload_unwanted(),
+            manager.make_room_for_reloads(),
+            reap_orphans(),
+            announce
+        )
     };
     let snapshot = async || {
         let awaits_witness = server.findings.borrow().awaits_witness();

@@ -10,7 +10,6 @@ use rand::seq::IndexedRandom;
 use rustix::thread::sched_getcpu;
 use tailcut_bundle::Bundle;
 use tailcut_bundle::memory::{NoMemory, Reserve};
-use tailcut_core::protocol::DropReason;
 use tailcut_core::{Output, Role};
 use tailcut_runtime::Provider;
 
@@ -262,10 +261,15 @@ impl Engine for Embedded {
             true => Priority::low_for(if has_jobs { YIELD_TO_JOBS } else { YIELD }),
             false => Priority::normal(),
         };
-        self.check_copies(
-            checker,
-            &Vec::from_iter(probes.iter().copied().chain(sample.as_deref())),
-        )?;
+        let with_sample = Vec::from_iter(probes.iter().copied().chain(sample.as_deref()));
+        match self.check_copies(checker, &with_sample) {
+            // A query that fitted once may never fit again, and says nothing against the model.
+            Err(error) if error.is::<NoMemory>() && sample.is_some() => {
+                self.pool().samples.lock().unwrap().forget_for_checks();
+                self.check_copies(checker, probes)?
+            }
+            checked => checked?,
+        }
         self.pool().samples.lock().unwrap().pass_check();
         self.wants_sample.store(true, Relaxed);
         Ok(())
@@ -316,7 +320,7 @@ fn prober(bundle: &Arc<Bundle>, tolerance: Tolerance, probes: &[Probe]) -> Probe
         let mut put = |probe: &Probe, when_too_much: &dyn Fn()| {
             probe.check(&bundle, tolerance, || match runner.run(probe.role, &probe.input) {
                 Err(Failure::Failed(how)) => Err(Wrong { how, is_steady: true }.into()),
-                Err(failure) if failure.drop_reason() == DropReason::Crashed => {
+                Err(failure) if failure.may_be_the_inputs() => {
                     when_too_much();
                     Err(failure.into_error())
                 }

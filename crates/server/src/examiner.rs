@@ -23,7 +23,7 @@ use tailcut_wire::Vital;
 use crate::engine::Engine;
 use crate::priority::Priority;
 use crate::probes::{Down, NoRoom, Probe, Wrong};
-use crate::process::{Damaged, LoaderEnded};
+use crate::process::{Damaged, LoaderEnded, is_for_memory};
 use crate::reference::Reference;
 use crate::tolerance::Tolerance;
 
@@ -35,6 +35,8 @@ const LONGEST_PERIOD: Duration = Duration::from_secs(3);
 const ROUNDS_PER_PARITY: usize = 5;
 /// How often the reference is offered the latest answers. It takes as many as its budget allows.
 const AUDIT_EVERY: Duration = Duration::from_millis(100);
+/// The job whose memory got a loader killed may not have ended by the first try to replace that.
+const TRIES_FOR_ROOM: usize = 3;
 
 pub enum News {
     /// The model has left service or returned.
@@ -67,6 +69,8 @@ struct Standing {
     is_logged: bool,
     /// Its loader has ended, and the last try to load it again has failed.
     cannot_reload: bool,
+    /// So many tries in a row have failed for want of memory.
+    reloads_without_room: usize,
     /// What another thread has found, until ours has dealt with it.
     charge: Option<Error>,
     /// Those that it has yet to pass.
@@ -122,6 +126,11 @@ impl Examiner {
 
     pub fn cannot_reload(&self) -> bool {
         self.shared.standing.lock().unwrap().cannot_reload
+    }
+
+    /// Whether its loader has ended, and a new one keeps finding too little memory.
+    pub fn has_no_room(&self) -> bool {
+        self.shared.standing.lock().unwrap().reloads_without_room >= TRIES_FOR_ROOM
     }
 
     pub fn check_soon(&self) {
@@ -326,6 +335,8 @@ impl Exam {
         let Err(error) = self.reload_all() else { return self.pass() };
         let standing = &mut *self.standing();
         standing.is_logged &= std::mem::replace(&mut standing.cannot_reload, true);
+        standing.reloads_without_room =
+            if is_for_memory(&error) { standing.reloads_without_room + 1 } else { 0 };
         self.shared.withdraw(standing, format!("it cannot be loaded again: {error:#}"));
         (self.shared.tell)(News::Changed);
     }
@@ -345,7 +356,7 @@ impl Exam {
     fn pass(&mut self) {
         self.is_wrong = false;
         let standing = &mut *self.shared.standing.lock().unwrap();
-        standing.cannot_reload = false;
+        (standing.cannot_reload, standing.reloads_without_room) = (false, 0);
         if standing.is_clear() && self.lapses.is_over() && standing.trouble.take().is_some() {
             standing.is_only_down = false;
             (standing.is_rechecking, standing.is_logged, self.was_contradicted) =

@@ -64,7 +64,7 @@ pub fn start<G: Gate + 'static>(
 pub struct Handle {
     mailbox: Mailbox,
     pub(crate) settings: Arc<Settings>,
-    arithmetic: Arc<Arithmetic>,
+    pub(crate) arithmetic: Arc<Arithmetic>,
     pub(crate) findings: watch::Sender<Findings>,
     pub(crate) pushes: Pushes,
     pub(crate) partners: Partners,
@@ -114,7 +114,7 @@ impl Handle {
             engine,
             embedded,
             reference,
-            examiner,
+            examiner: examiner.into(),
         }))
     }
 

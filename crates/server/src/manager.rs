@@ -24,7 +24,7 @@ use tokio::time::timeout_at;
 
 use crate::load_order::LoadOrder;
 use crate::model::Model;
-use crate::process::is_the_machines;
+use crate::process::{is_for_memory, is_the_machines};
 use crate::{Handle, Priority, arithmetic, idle_time};
 
 /// A bundle that has moved to other servers goes once it has had no job for this long.
@@ -65,6 +65,8 @@ struct Held {
     standby: Vec<(Arc<Model>, Instant)>,
     /// The bundles whose load has been refused for want of memory, and is tried again now and then.
     too_large: BTreeSet<String>,
+    /// Those that were held, and have been dropped only to be loaded again. They fitted in some order.
+    displaced: BTreeSet<String>,
     /// The share of the cores that queries had, before the last load that was not urgent.
     busy: f64,
     /// Of the last load that asked whether it gives way.
@@ -152,6 +154,7 @@ impl ModelManager {
             self.announce_serial(&mut held, &model.bundle);
             held.models.retain(|it| it.bundle.digest() != model.bundle.digest());
             model.is_on_trial.store(held.on_trial.contains(model.bundle.digest_hex()), Relaxed);
+            held.displaced.remove(model.bundle.digest_hex());
             held.models.push(model);
             self.server.offer(held.offered());
         }
@@ -181,7 +184,7 @@ impl ModelManager {
         });
     }
 
-    fn hold_back(&self, digest: &str, is_held_back: bool) {
+    fn set_held_back(&self, digest: &str, is_held_back: bool) {
         let held = &mut *self.held.lock().unwrap();
         if held.held_back.contains(digest) != is_held_back {
             held.held_back = &held.held_back ^ &[digest.into()].into();
@@ -196,6 +199,7 @@ impl ModelManager {
             it.bundle.digest() == bundle.digest() && !it.is_of(bundle) && !may_stay(&it.bundle)
         };
         if held.models.extract_if(.., is_outdated).count() > 0 {
+            held.displaced.insert(bundle.digest_hex().into());
             self.server.offer(held.offered());
         } else if held.copy_of(bundle.digest_hex()).is_some() {
             self.announce_serial(held, bundle);
@@ -205,8 +209,19 @@ impl ModelManager {
     /// An error stops the whole fleet's rollout, so this waits out the machine's own faults.
     fn load_afresh(&self, bundle: &Arc<Bundle>, priority: Priority) -> anyhow::Result<Arc<Model>> {
         self.with_tries(bundle, || {
-            self.server.load_while(bundle, priority, &|| self.is_wanted(bundle))
+            match self.server.load_while(bundle, priority, &|| self.is_wanted(bundle)) {
+                Err(error) if is_for_memory(&error) => self.carry_over(bundle).ok_or(error),
+                result => result,
+            }
         })
+    }
+
+    /// A copy that already gives the bundle's new known answers needs no second beside it.
+    fn carry_over(&self, bundle: &Bundle) -> Option<Arc<Model>> {
+        let models = self.held.lock().unwrap().models.clone();
+        let old = models.iter().find(|it| it.bundle.digest() == bundle.digest())?;
+        let bundle = self.server.arithmetic.carry_over(&old.bundle, &bundle.held_open().ok()?)?;
+        Some(old.held_to(bundle).into())
     }
 
     fn with_tries(
@@ -309,6 +324,7 @@ impl Host for ModelManager {
         self.forget_doubts(|it| !wanted.contains(it));
         let held = &mut *self.held.lock().unwrap();
         held.too_large.retain(|it| wanted.contains(it));
+        held.displaced.retain(|it| wanted.contains(it));
         (held.wanted, held.elsewhere) = (wanted, elsewhere);
         self.changed.notify_one();
     }
@@ -319,6 +335,10 @@ impl Host for ModelManager {
 
     fn load_failed(&self, digest: &str) {
         self.order.retain(|it| it != digest);
+    }
+
+    fn hold_back(&self, digest: &str) {
+        self.set_held_back(digest, true);
     }
 
     fn expect_trials(&self, of: BTreeSet<String>) {
@@ -364,7 +384,7 @@ impl Host for ModelManager {
                     if self.held.lock().unwrap().offers(bundle) {
                         return;
                     }
-                    self.hold_back(bundle.digest_hex(), true);
+                    self.set_held_back(bundle.digest_hex(), true);
                 }
                 self.offer(model);
             };
@@ -378,7 +398,7 @@ impl Host for ModelManager {
             }
         }
         if !is_proposal {
-            self.hold_back(bundle.digest_hex(), false);
+            self.set_held_back(bundle.digest_hex(), false);
         }
         Ok(())
     }

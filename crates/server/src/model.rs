@@ -28,10 +28,24 @@ pub struct Model {
     /// The engine again, unless that is a backend.
     pub(crate) embedded: Option<Arc<Embedded>>,
     pub(crate) reference: Option<Arc<Reference>>,
-    pub(crate) examiner: Examiner,
+    pub(crate) examiner: Arc<Examiner>,
 }
 
 impl Model {
+    /// The same copy in memory, for the same bundle with other known answers.
+    pub(crate) fn held_to(&self, bundle: Bundle) -> Self {
+        Self {
+            bundle: bundle.into(),
+            used: false.into(),
+            is_on_trial: false.into(),
+            tolerance: self.tolerance,
+            engine: self.engine.clone(),
+            embedded: self.embedded.clone(),
+            reference: self.reference.clone(),
+            examiner: self.examiner.clone(),
+        }
+    }
+
     /// Whether the job names this bundle and a size that it has, and brings files only to our own workers.
     pub fn can_run(&self, job: &Job<Bytes>) -> bool {
         self.bundle.digest() == job.bundle

@@ -26,7 +26,7 @@ use crate::engine::{Engine, Mishap};
 use crate::label_budget::LabelBudget;
 use crate::priority::Priority;
 use crate::probes::{self, Probe, Wrong};
-use crate::process::{Failure, Limits, Runner, Source, exit_to_restart};
+use crate::process::{Failure, Limits, Runner, Source, exit_to_restart, is_the_machines};
 use crate::settings::Settings;
 use crate::spare_time::{Check, SpareTime};
 use crate::tolerance::{Off, Tolerance};
@@ -56,7 +56,7 @@ pub struct Reference {
     was_seen_to_draw: bool,
     /// Whether any output will do for an input that the model draws random numbers for.
     trusts_draws: bool,
-    cost: Duration,
+    pub cost: Duration,
     runners: Runners,
     _reserve: Reserve,
     record: Mutex<Record>,
@@ -339,10 +339,11 @@ impl Reference {
         let load = |why: anyhow::Error| {
             tracing::warn!(bundle = %self.bundle.digest(), "reloading the CPU's copy: {why}");
             Source::load(&self.bundle, Device::ONE_CORE, &self.settings, &mut Priority::normal())
-                .context(why)
+                .with_context(|| why.to_string())
         };
         if result.is_err()
             && let Err(error) = self.runners.mend(load)
+            && !is_the_machines(&error)
         {
             exit_to_restart(&format!("{error:#}"));
         }

@@ -78,6 +78,10 @@ impl Samples {
         self.for_checks.front().cloned()
     }
 
+    pub fn forget_for_checks(&mut self) {
+        self.for_checks.clear();
+    }
+
     pub fn pass_check(&mut self) {
         self.for_checks = self.for_checks.pop_back().into_iter().collect();
     }

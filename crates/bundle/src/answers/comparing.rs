@@ -34,8 +34,11 @@ impl KnownAnswers {
     /// runtime, which has no part in two models of one plan.
     pub fn check(&self, bundle: &Bundle, ours: &Self, bound: Bound) -> Result<()> {
         self.check_outputs(bundle, &ours.answers, bound)?;
+        // A trace leaves out the probes that were stopped at a time limit.
+        let mut both = self.answers.iter().zip(&ours.answers).take(COUNT);
         ensure!(
             matches!(bound, Bound::Rough(_))
+                || both.any(|(known, own)| known.is_excused != own.is_excused)
                 || self.plan.is_some() && self.plan == ours.plan
                 || self.true_trace().is_none_or(|it| ours.true_trace() == Some(it)),
             "its model reaches the known answers on this machine by way of other bits, which other \

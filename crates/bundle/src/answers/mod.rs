@@ -19,7 +19,7 @@ use tailcut_core::{Code, Role};
 
 pub use self::comparing::Bound;
 pub use self::method::Method;
-pub use self::precedent::Precedent;
+pub use self::precedent::{Precedent, cache_decides, deciding_libraries};
 pub use self::stored::{Known, KnownAnswers};
 pub use self::summary::Summary;
 use crate::{Bundle, Output};

@@ -60,6 +60,19 @@ fn threads(platform: &str) -> NonZeroUsize {
     count.unwrap_or(NonZeroUsize::MIN)
 }
 
+/// The runtime's own operators for attention size their blocks by the cache.
+pub fn cache_decides(bundle: &Bundle) -> bool {
+    bundle.graph(Role::Model).is_opaque
+}
+
+/// The parts of a platform that name its libraries, and its cache if that decides too.
+pub fn deciding_libraries(platform: &str, cache_decides: bool) -> String {
+    let cache = cache_decides.then_some("L2");
+    let decides =
+        |part: &&str| ["glibc", "ORT"].iter().chain(&cache).any(|it| part.starts_with(it));
+    Vec::from_iter(platform.split("; ").filter(decides)).join("; ")
+}
+
 fn of_release_0_6() -> Method {
     Method::OptimisedTwice
 }
@@ -73,13 +86,9 @@ impl Precedent {
 
     /// Of the runtime on a platform such as `x86_64 amd avx2; L2 512 KiB; glibc 2.36; ORT ...`.
     pub fn of_platform(bundle: &Bundle, platform: &str) -> Self {
-        // The runtime's own operators for attention size their blocks by the cache.
-        let cache = bundle.graph(Role::Model).is_opaque.then_some("L2");
-        let decides =
-            |part: &&str| ["glibc", "ORT"].iter().chain(&cache).any(|it| part.starts_with(it));
         Self {
             processor: Processor::of(platform),
-            libraries: Some(Vec::from_iter(platform.split("; ").filter(decides)).join("; ")),
+            libraries: Some(deciding_libraries(platform, cache_decides(bundle))),
             threads: Some(threads(platform)),
             plan: None,
             method: Method::default(),

@@ -200,9 +200,9 @@ impl BundleStore {
         Ok(serde_json::from_slice(&fs::read(dir.path().join(MANIFEST_FILE))?)?)
     }
 
-    /// Copies a bundle into `dir`, over whatever is there, and verifies it.
+    /// Copies a bundle into `dir`, over whatever is there, and verifies it. It does not make the folder,
+    /// since a cache would not know that one for its own.
     pub async fn fetch(&self, digest: &str, dir: &Path) -> Result<Bundle> {
-        fs::create_dir_all(dir).with_context(|| format!("cannot make `{}`", dir.display()))?;
         self.copy(digest, MANIFEST_FILE, digest, dir).await?;
         let manifest = serde_json::from_slice::<Manifest>(&fs::read(dir.join(MANIFEST_FILE))?);
         for (file, sha256) in &manifest.map_err(|error| self.damaged(digest, error))?.files {
@@ -289,14 +289,17 @@ fn read_unchanged(path: &Path, sha256: &str) -> Result<Vec<u8>> {
 }
 
 /// The bundle in `dir`, if it is whole and is the one that `digest` names.
-pub async fn open_cached(digest: &str, dir: &Path) -> Option<Bundle> {
+/// One that was `opened` before is only verified, which takes no memory.
+pub async fn open_cached(digest: &str, dir: &Path, opened: Option<Bundle>) -> Option<Bundle> {
     let (digest, dir) = (digest.to_owned(), dir.to_owned());
     let open = move || {
         check_file(&dir.join(MANIFEST_FILE), &digest)?;
         let manifest = fs::read(dir.join(MANIFEST_FILE)).ok()?;
         let files = serde_json::from_slice::<Manifest>(&manifest).ok()?.files;
         files.iter().try_for_each(|(file, sha256)| check_file(&dir.join(file), sha256))?;
-        in_turn(|| Bundle::open(dir)).ok().filter(|bundle| bundle.digest_hex() == digest)
+        opened
+            .or_else(|| in_turn(|| Bundle::open(dir)).ok())
+            .filter(|bundle| bundle.digest_hex() == digest)
     };
     // Hashing a large model takes long enough to make a lease's renewal late.
     spawn_blocking(open).await.ok()?

@@ -25,8 +25,12 @@ pub struct Args {
     store: StoreArgs,
 }
 
-/// `record` gives a bundle known answers that servers of those platforms can reproduce.
-pub fn run(args: Args, record: impl Fn(&Bundle, &[String]) -> Result<Bundle>) -> Result<()> {
+/// `record` gives a bundle known answers that servers of those platforms can reproduce. It is told
+/// the version's [`compute_as`](Version::compute_as).
+pub fn run(
+    args: Args,
+    record: impl Fn(&Bundle, Option<&str>, &[String]) -> Result<Bundle>,
+) -> Result<()> {
     let address = args.store.address();
     let read = async {
         let store = address.open_existing()?;
@@ -50,12 +54,12 @@ pub fn run(args: Args, record: impl Fn(&Bundle, &[String]) -> Result<Bundle>) ->
     }
     let mut failed = Vec::new();
     for (model, version) in versions {
-        let renewed = renew(&args.store, model, version, |stored| {
+        let renewed = renew(&args.store, model, version, |stored, compute_as| {
             let are_current = |it: &KnownAnswers| it.are_binding && !it.method().may_alter(stored);
             if target.is_none() && stored.answers().is_some_and(are_current) {
                 return Ok(None);
             }
-            record(stored, &Report::platforms_of(model, &nodes)).map(Some)
+            record(stored, compute_as, &Report::platforms_of(model, &nodes)).map(Some)
         });
         match renewed {
             Ok(outcome) => println!("{model}/{version} {outcome}"),
@@ -75,7 +79,7 @@ fn renew(
     args: &StoreArgs,
     model: &str,
     version: &str,
-    record: impl Fn(&Bundle) -> Result<Option<Bundle>>,
+    record: impl Fn(&Bundle, Option<&str>) -> Result<Option<Bundle>>,
 ) -> Result<&'static str> {
     let address = &args.address();
     loop {
@@ -86,7 +90,8 @@ fn renew(
         };
         let (place, folder) =
             (bundles::location(old.stored_in.as_deref(), address)?, tempfile::tempdir()?);
-        let Some(mut bundle) = record(&block_on(fetch(&place, &old, folder.path()))?)? else {
+        let stored = block_on(fetch(&place, &old, folder.path()))?;
+        let Some(mut bundle) = record(&stored, old.compute_as.as_deref())? else {
             return Ok("keeps its known answers");
         };
         // Servers that loaded it with none have announced the first serial.
@@ -99,7 +104,14 @@ fn renew(
             let answers = BundleStore::open(&place)?.put_answers(&bundle).await?;
             // Serials begin again if the last answers were lost.
             let missed_serial = old.missed_serial.filter(|it| *it <= serial);
-            let new = Version { answers, waives_answers: false, missed_serial, ..old.clone() };
+            let compute_as = bundle.answers().and_then(|it| it.compute_as.clone());
+            let new = Version {
+                answers,
+                compute_as,
+                waives_answers: false,
+                missed_serial,
+                ..old.clone()
+            };
             let store = &*address.open()?;
             let Some(stored) = replace_entry(store, model, version, &old, new).await? else {
                 return Ok(false);
@@ -177,6 +189,8 @@ pub struct Found {
     /// Whether it keeps those, since to deploy it again must not change its scores. It does unless
     /// no server has loaded the version, and one says that a faulty machine may have recorded them.
     pub is_kept: bool,
+    /// See [`Version::compute_as`].
+    pub compute_as: Option<String>,
     /// By any server.
     pub is_loaded: bool,
     /// The platforms of its servers.
@@ -217,6 +231,9 @@ pub fn find(address: &Address, named: Option<&str>, bundle: &Bundle) -> Result<F
         Ok(Found {
             stored,
             is_kept,
+            compute_as: version
+                .filter(|it| it.digest == digest)
+                .and_then(|it| it.compute_as.clone()),
             is_loaded,
             servers: Report::platforms_of(&manifest.model, &nodes),
         })

@@ -320,6 +320,10 @@ impl Deployment<'_> {
             ),
             offers: Some(interface::offers(manifest)),
             exact_only: bundle.why_exact_only(Config::DEFAULT_AGREEMENT_FLOOR),
+            compute_as: match bundle.answers() {
+                Some(recorded) => recorded.compute_as.clone(),
+                None => old.and_then(|it| it.compute_as.clone()),
+            },
             waives_answers: answers.is_none(),
             missed_serial: old.filter(|it| it.answers == answers).and_then(|it| it.missed_serial),
             answers,

@@ -39,6 +39,9 @@ pub trait Host: Send + Sync + 'static {
     /// A try to fetch or load this bundle has failed. Another follows.
     fn load_failed(&self, _digest: &str) {}
 
+    /// The copy that it has may give outdated scores, and must not answer until the next [`load`](Self::load).
+    fn hold_back(&self, _digest: &str) {}
+
     /// Whether a fetch and a load that begin now must give way to queries. It may block.
     fn gives_way(&self, is_urgent: bool) -> bool {
         !is_urgent

@@ -9,9 +9,10 @@ use std::path::Path;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context as _, Result};
 use tailcut_bundle::memory::NoMemory;
 use tailcut_bundle::{Bundle, BundleError};
+use tokio::runtime::Runtime;
 use tokio::sync::{Notify, oneshot, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
@@ -31,6 +32,8 @@ const SPREAD: Duration = Duration::from_secs(2);
 /// A bad bundle stays bad until someone deploys it again.
 const RETRY_BAD_BUNDLE: Duration = Duration::from_secs(10);
 const RETRY_FALLBACK: Duration = Duration::from_secs(30);
+/// Until it has a version's new known answers, a server cannot tell whether its scores are still right.
+const LONGEST_RENEWAL_FETCH: Duration = Duration::from_secs(4);
 const FIRST_REASON_STANDS: Duration = Duration::from_secs(4);
 const LONGEST_REASON_STANDS: Duration = Duration::from_secs(900);
 /// A fetch that gives way still gets a tenth of a full core. At the lowest priority it could starve.
@@ -66,15 +69,15 @@ impl Loader {
     ) {
         let overruled = &Notify::new();
         let loading = async {
-            let _pin = self.pin(&version).await;
-            let mut bundle = self.try_until_loaded(&version, urgent, &attempts).await;
+            let pin = &mut None;
+            let mut bundle = self.try_until_loaded(&version, pin, urgent, &attempts).await;
             loop {
                 tokio::select! {
-                    () = self.mend_cache(&version) => {}
+                    () = self.mend_cache(&version, pin) => {}
                     () = witnesses::keep(&self.context, &bundle), if self.needs_witnesses(&bundle) => {}
                     () = overruled.notified() => {}
                 }
-                bundle = self.try_until_loaded(&version, true, &attempts).await;
+                bundle = self.try_until_loaded(&version, pin, true, &attempts).await;
             }
         };
         let keeping = async {
@@ -91,30 +94,45 @@ impl Loader {
     /// Keeps the version's files in the cache until it is aborted, so that a rollback to it needs no
     /// bundle store.
     pub async fn keep_cached(self: Arc<Self>, version: Version) {
-        let Some(_pin) = self.pin(&version).await else { return };
+        let pin = &mut None;
+        _ = self.pin(&version, pin).await;
+        if pin.is_none() {
+            return;
+        }
         sleep(SPREAD.mul_f64(rand::random())).await;
-        while let Err(error) = self.fetch(&version, true).await {
+        while let Err(error) = self.fetch_for_rollback(&version, pin).await {
             tracing::debug!("cannot fetch bundle {} for a rollback: {error:#}", version.digest);
             sleep(jittered(RETRY_FALLBACK)).await;
         }
         pending().await
     }
 
+    async fn fetch_for_rollback(&self, version: &Version, pin: &mut Option<Pin>) -> Result<()> {
+        if self.fetch(version, pin, None, true).await?.needs_a_precedent() && self.is_for_a_server()
+        {
+            self.precedents.restore(&self.context, &self.address, version).await?;
+        }
+        Ok(())
+    }
+
     async fn try_until_loaded(
         &self,
         version: &Version,
+        pin: &mut Option<Pin>,
         urgent: bool,
         attempts: &watch::Sender<Attempt>,
     ) -> Arc<Bundle> {
         if !urgent {
+            _ = self.pin(version, pin).await;
             sleep(SPREAD.mul_f64(rand::random())).await;
         }
+        let opened = attempts.borrow().clone().and_then(Result::ok);
         let (mut backoff, mut reasons) = (Backoff::default(), None::<(Instant, Duration)>);
         loop {
             // A try that failed for the network's or the disk's sake has not tried the bundle.
             let is_first =
                 matches!(*attempts.borrow(), None | Some(Err(Problem { fatal: false, .. })));
-            let error = match self.try_once(version, urgent, is_first).await {
+            let error = match self.try_once(version, pin, opened.clone(), urgent, is_first).await {
                 Ok(bundle) => {
                     attempts.send_replace(Some(Ok(bundle.clone())));
                     self.tried.notify_one();
@@ -152,10 +170,10 @@ impl Loader {
 
     /// Verifies the cached files whenever the host cannot load them again, and fetches them if they
     /// are damaged. It never ends.
-    async fn mend_cache(&self, version: &Version) {
+    async fn mend_cache(&self, version: &Version, pin: &mut Option<Pin>) {
         let (mut findings, digest) = (self.context.host.findings(), &version.digest);
         while findings.wait_for(|it| it.cannot_reload.contains(digest)).await.is_ok() {
-            if let Err(error) = self.fetch(version, false).await {
+            if let Err(error) = self.fetch(version, pin, None, false).await {
                 tracing::warn!("cannot fetch bundle {digest} again: {error:#}");
             }
             sleep(jittered(RETRY_BAD_BUNDLE)).await;
@@ -163,11 +181,13 @@ impl Loader {
         pending().await
     }
 
-    /// `None` if the cache cannot be written, which is no matter if it has the bundle already.
-    async fn pin(&self, Version { digest, .. }: &Version) -> Option<Pin> {
-        check_name(digest).ok()?;
-        let (cache, digest) = (self.cache.clone(), digest.clone());
-        spawn_blocking(move || cache.pin(&digest).ok()?).await.ok()?
+    /// It fails if the cache cannot be written, which is no matter if that has the bundle already.
+    async fn pin(&self, Version { digest, .. }: &Version, pin: &mut Option<Pin>) -> Result<()> {
+        check_name(digest)?;
+        let (cache, digest, dir) = (self.cache.clone(), digest.clone(), self.cache.dir(digest));
+        let made = spawn_blocking(move || cache.pin(&digest)).await?;
+        *pin = made.with_context(|| format!("cannot make `{}`", dir.display()))?;
+        Ok(())
     }
 
     /// Clears the cache of what is `retired` or long unused, but never of what is `stored` there.
@@ -189,17 +209,30 @@ impl Loader {
         is_held_to_others && bundle.needs_a_precedent() && bundle.answers().is_none()
     }
 
-    /// The version's bundle, with its known answers if we need them.
-    async fn fetch(&self, version: &Version, gives_way: bool) -> Result<Bundle> {
-        let Version { digest, stored_in, answers, .. } = version.clone();
+    /// The version's bundle, with its known answers if we need them. The cache may have been cleared
+    /// since the last `pin`, and only a new one makes the folder so that it can be swept.
+    async fn fetch(
+        &self,
+        version: &Version,
+        pin: &mut Option<Pin>,
+        opened: Option<Arc<Bundle>>,
+        gives_way: bool,
+    ) -> Result<Bundle> {
+        let pinned = self.pin(version, pin).await;
+        let Version { digest, stored_in, answers, .. } = latest(&self.context, version);
         let answers = answers.filter(|_| self.is_for_a_server());
+        // It has the last known answers, which only others can replace.
+        let opened = opened.filter(|_| answers.is_some()).map(Arc::unwrap_or_clone);
         let (dir, store) = (self.cache.dir(&digest), self.address.clone());
         let from = move || BundleStore::open(&bundles::location(stored_in.as_deref(), &store)?);
         let fetch = async move {
             // The store says what to serve. The disk only saves a download, and only if it verifies.
-            let bundle = match bundles::open_cached(&digest, &dir).await {
+            let bundle = match bundles::open_cached(&digest, &dir, opened).await {
                 Some(cached) => cached,
-                None => from()?.fetch(&digest, &dir).await?,
+                None => {
+                    pinned.or_else(|error| if dir.is_dir() { Ok(()) } else { Err(error) })?;
+                    from()?.fetch(&digest, &dir).await?
+                }
             };
             let Some(answers) = answers else { return Ok(bundle) };
             if let Ok(cached) = bundles::with_cached_answers(bundle.clone(), &answers).await {
@@ -214,6 +247,8 @@ impl Loader {
     async fn try_once(
         &self,
         version: &Version,
+        pin: &mut Option<Pin>,
+        opened: Option<Arc<Bundle>>,
         urgent: bool,
         is_first: bool,
     ) -> Result<Arc<Bundle>> {
@@ -221,7 +256,15 @@ impl Loader {
         check_name(digest)?;
         let context = self.context.clone();
         let gives_way = spawn_blocking(move || context.host.gives_way(urgent)).await?;
-        let bundle = self.fetch(version, gives_way).await?;
+        let (is_renewal, fetch) = (opened.is_some(), self.fetch(version, pin, opened, gives_way));
+        let hold_back = || is_renewal.then(|| self.context.host.hold_back(digest));
+        let unless_slow = async {
+            sleep(LONGEST_RENEWAL_FETCH).await;
+            hold_back();
+            pending().await
+        };
+        let fetched = tokio::select! { fetched = fetch => fetched, never = unless_slow => never };
+        let bundle = fetched.inspect_err(|_| _ = hold_back())?;
         let _counted = is_first.then(|| self.context.first_loads.subscribe());
         let (bundle, me) = (Arc::new(bundle), &self.context.session.me);
         match me.platform().filter(|_| bundle.needs_a_precedent()) {
@@ -260,9 +303,17 @@ impl Loader {
         }
         // The cache may be deleted at any time, and another node may have filled it again since.
         let was_lost = matches!(error.downcast_ref(), Some(BundleError::Unreadable { .. }))
-            || bundles::open_cached(digest, &dir).await.is_none();
+            || bundles::open_cached(digest, &dir, Some(Bundle::clone(&bundle))).await.is_none();
         Err(if was_lost { error } else { BadBundle(format!("{error:#}")).into() })
     }
+}
+
+/// Its bundle may have moved since the load began.
+fn latest(context: &Context, version: &Version) -> Version {
+    let view = context.view.borrow();
+    let mut versions = view.models.values().flat_map(|it| it.versions.values());
+    let latest = versions.find(|it| it.digest == version.digest && it.answers == version.answers);
+    latest.unwrap_or(version).clone()
 }
 
 /// Fetches on a thread of its own, until it is dropped. Any call on a shared folder or on the
@@ -277,7 +328,7 @@ async fn fetch_apart(
             // On Linux this is the calling thread's, and that of those it starts to hash the files.
             let _ = rustix::process::setpriority_process(None, LOW_PRIORITY);
         }
-        let runtime = match tokio::runtime::Builder::new_current_thread().enable_all().build() {
+        let runtime = match runtime_for_fetch() {
             Ok(runtime) => runtime,
             Err(error) => return drop(reply.send(Err(error.into()))),
         };
@@ -291,8 +342,21 @@ async fn fetch_apart(
     fetched.await?
 }
 
+/// Tokio panics if it has no thread for a blocking call and cannot start one. So it keeps its first, which
+/// takes the place of one that has just been shown to start.
+fn runtime_for_fetch() -> std::io::Result<Runtime> {
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    let runtime = builder.enable_all().thread_keep_alive(Duration::MAX).build()?;
+    _ = std::thread::Builder::new().spawn(|| ())?.join();
+    runtime.spawn_blocking(|| ());
+    Ok(runtime)
+}
+
 #[cfg(test)]
 mod tests {
+    use std::sync::atomic::AtomicBool;
+    use std::sync::atomic::Ordering::Relaxed;
+
     use super::*;
     use crate::node::Host;
 
@@ -390,12 +454,59 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn a_bundle_that_is_fetched_after_the_cache_was_cleared_can_be_swept() {
+        struct ClearsOnce(AtomicBool);
+        impl Host for ClearsOnce {
+            fn load(&self, bundle: &Arc<Bundle>, gives_way: bool) -> Result<()> {
+                match self.0.swap(true, Relaxed) {
+                    false => Failing { loses_cache: true }.load(bundle, gives_way),
+                    true => Ok(()),
+                }
+            }
+        }
+        let folder = tempfile::tempdir().unwrap();
+        let (version, (sender, mut attempts)) =
+            (stored_version(folder.path()).await, watch::channel(None));
+        let loader = Arc::new(loader(folder.path(), ClearsOnce(false.into())));
+        let load = tokio::spawn(loader.clone().load(version.clone(), true, sender));
+        attempts.wait_for(|it| matches!(it, Some(Ok(_)))).await.unwrap();
+        let is_kept = || {
+            loader.cache.sweep(&[version.digest.clone()].into());
+            loader.cache.dir(&version.digest).exists()
+        };
+        assert!(is_kept());
+        load.abort();
+        _ = load.await;
+        assert!(!is_kept());
+    }
+
+    #[tokio::test]
+    async fn a_loaded_copy_is_held_back_while_its_new_known_answers_cannot_be_fetched() {
+        struct Holding(watch::Sender<bool>);
+        impl Host for Holding {
+            fn hold_back(&self, _: &str) {
+                self.0.send_replace(true);
+            }
+        }
+        let (folder, is_held_back) = (tempfile::tempdir().unwrap(), watch::Sender::default());
+        let (mut version, (sender, mut attempts)) =
+            (stored_version(folder.path()).await, watch::channel(None));
+        let loader = Arc::new(loader(folder.path(), Holding(is_held_back.clone())));
+        for answers in [None, Some("0".repeat(64))] {
+            version.answers = answers;
+            tokio::spawn(loader.clone().load(version.clone(), true, sender.clone()));
+            attempts.changed().await.unwrap();
+            assert_eq!(*is_held_back.borrow(), version.answers.is_some());
+        }
+    }
+
+    #[tokio::test]
     async fn a_cache_that_is_deleted_during_a_load_says_nothing_against_the_bundle() {
         let folder = tempfile::tempdir().unwrap();
         let version = stored_version(folder.path()).await;
         for loses_cache in [false, true] {
             let loader = loader(folder.path(), Failing { loses_cache });
-            let error = loader.try_once(&version, true, true).await.err().unwrap();
+            let error = loader.try_once(&version, &mut None, None, true, true).await.err().unwrap();
             assert_eq!(error.is::<BadBundle>(), !loses_cache, "{error}");
         }
     }

@@ -59,6 +59,9 @@ pub struct Version {
     /// [`Metadata`](crate::records::metadata::Metadata) has a copy.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub answers: Option<String>,
+    /// The `--compute-as` that they were recorded with, which must outlast their file.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub compute_as: Option<String>,
     /// It has no known answers because its `deploy` was told to record none.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub waives_answers: bool,

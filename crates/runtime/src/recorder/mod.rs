@@ -78,19 +78,19 @@ impl Args {
     pub fn record(
         &self,
         bundle: Bundle,
-        stored: Option<&Bundle>,
+        (stored, compute_as): (Option<&Bundle>, Option<&str>),
         servers: &[String],
         notes: &mut Vec<String>,
     ) -> Result<(Bundle, Option<Duration>)> {
         if self.no_known_answers {
             return Ok((bundle, None));
         }
-        self.recorder.record(stored.unwrap_or(&bundle), servers, notes)
+        self.recorder.record(stored.unwrap_or(&bundle), compute_as, servers, notes)
     }
 
     /// The time of one inference, if this machine can run the model. No answers are kept.
     pub fn time(&self, stored: &Bundle) -> Option<Duration> {
-        self.record(stored.clone(), None, &[], &mut Vec::new()).ok()?.1
+        self.record(stored.clone(), (None, None), &[], &mut Vec::new()).ok()?.1
     }
 
     /// For a version that keeps the known answers which it has `stored`, and so its scores.
@@ -111,21 +111,23 @@ impl Args {
 /// The bundle with its known answers. This executable must be `tailcut`.
 pub fn record_apart(bundle: &Bundle, timeout: Duration) -> Result<Bundle> {
     let recorder = Recorder { answers_timeout_s: timeout.as_secs(), compute_as: None };
-    Ok(recorder.record(bundle, &[], &mut Vec::new())?.0)
+    Ok(recorder.record(bundle, None, &[], &mut Vec::new())?.0)
 }
 
 impl Recorder {
     /// Gives the bundle known answers that all `servers`, given as their platforms, can reproduce, and adds what the user
     /// should know to `notes`. Also returns the time of one inference, if the model gave an output.
+    /// The version's record has `compute_as` too, in case its last answers are lost.
     pub fn record(
         &self,
         bundle: &Bundle,
+        compute_as: Option<&str>,
         servers: &[String],
         notes: &mut Vec<String>,
     ) -> Result<(Bundle, Option<Duration>)> {
         let timeout = Duration::from_secs(self.answers_timeout_s);
         let servers = Vec::from_iter(servers.iter().map(|it| Precedent::of_platform(bundle, it)));
-        let asked = self.compute_as.as_deref().or(bundle.answers().and_then(asked_for));
+        let asked = self.compute_as.as_deref().or(bundle.answers().map_or(compute_as, asked_for));
         let asked = OLDER_PROCESSORS.iter().find(|it| Some(it.0) == asked);
         let wanted = asked.map(|it| Processor::of(it.1));
         let processors = || servers.iter().map(|it| &it.processor).chain(&wanted);
@@ -272,12 +274,13 @@ pub fn record_here(
     let began = Instant::now();
     run_within(&mut runtime, limit, Role::Model, &vec![1; bundle.input_bytes(Role::Model)])?;
     let limit = LEAST_LIMIT.max(LIMIT_IN_RUNS * began.elapsed());
-    let mut times = Vec::new();
+    let (mut times, mut setback) = (Vec::new(), None);
     let mut run = |role, input: &[u8]| {
         let began = Instant::now();
         let output = run_within(&mut runtime, limit, role, input);
         times.extend((role == Role::Model && output.is_ok()).then(|| began.elapsed()));
-        output
+        // The lack of a thread must not pass for the model's answer.
+        output.or_else(|error| bail!("{}", setback.insert(error.downcast::<io::Error>()?)))
     };
 
     // Threads may add in another order each time.
@@ -294,6 +297,7 @@ pub fn record_here(
         known
     });
     let mut answers = KnownAnswers::new(bundle, device.platform()?, known.collect());
+    setback.map_or(Ok(()), Err)?;
     let is_whole = bundle.roles().take(2).all(|role| runtime.take_changes(role).is_empty());
     ensure!(is_whole || runtime.may_change_itself(), "its weights have changed in memory");
     drop(runtime);

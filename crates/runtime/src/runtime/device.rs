@@ -20,7 +20,7 @@ use tailcut_core::Role;
 use super::platform::{libraries, processor, processor_in_words};
 use super::seal::Seal;
 use super::{FILES, batch_norm, saturation};
-use crate::library;
+use crate::library::{self, names_a_shortage};
 
 /// What a session logs once it has parsed its file.
 const PARSED: &str = "Initializing session.";
@@ -158,6 +158,7 @@ impl Device {
         if self.execution_provider == Provider::Cpu {
             match self.seal(environment, read()?) {
                 Ok(sealed) => return Ok(sealed),
+                Err(error) if names_a_shortage(&format!("{error:#}")) => return Err(error),
                 Err(error) => {
                     tracing::warn!("only probes will check this model's weights: {error}")
                 }

@@ -1,5 +1,5 @@
-//! A load needs several times the memory that it keeps, so a starting server's models may fit in one
-//! order and not in another.
+//! A load needs several times the memory that it keeps, so a server's models may fit in one order and
+//! not in another. It tries another as it starts, and for a version that it held and must load again.
 
 use std::sync::Arc;
 use std::thread::{self, sleep};
@@ -14,6 +14,7 @@ use crate::model::Model;
 use crate::process::{exit_to_restart, is_unloading};
 
 const LOOK_EVERY: Duration = Duration::from_millis(20);
+const LOOK_AT_RELOADS_EVERY: Duration = Duration::from_millis(200);
 const MOST_LOOKS: usize = 1000;
 const RELOAD_TRIES: usize = 10;
 
@@ -33,16 +34,38 @@ impl ModelManager {
         }
     }
 
+    /// Makes room for each model that has lost its loader, and whose next does not fit. It never ends.
+    pub async fn make_room_for_reloads(&self) {
+        let mut findings = self.server.findings.subscribe();
+        while findings.wait_for(|it| !it.cannot_reload.is_empty()).await.is_ok() {
+            let (manager, (end, ended)) = (self.clone(), oneshot::channel());
+            _ = thread::Builder::new().spawn(move || end.send(manager.replace_one_without_room()));
+            _ = ended.await;
+            tokio::time::sleep(LOOK_AT_RELOADS_EVERY).await;
+        }
+    }
+
+    fn replace_one_without_room(&self) -> Option<()> {
+        let bundle = &self.unload_if(|it| it.examiner.has_no_room())?;
+        self.held.lock().unwrap().displaced.insert(bundle.digest_hex().into());
+        match self.load_afresh(bundle, Priority::normal()) {
+            Ok(model) => self.offer(model),
+            Err(_) => self.load_again(bundle, || ()),
+        }
+        Some(())
+    }
+
     /// Unloads the latest models until the bundle loads, and then loads them again. If they no longer
     /// fit, it is the bundle that goes.
     pub(super) fn load_before_others(&self, bundle: &Arc<Bundle>) -> Option<Arc<Model>> {
         let is_settled = self.is_settled.lock().unwrap();
-        if *is_settled || !self.order.has(bundle.digest_hex()) {
+        let has_fitted = self.held.lock().unwrap().displaced.remove(bundle.digest_hex());
+        if !has_fitted && (*is_settled || !self.order.has(bundle.digest_hex())) {
             return None;
         }
         let (mut unloaded, mut model) = (Vec::new(), None);
         while model.is_none()
-            && let Some(other) = self.unload_latest()
+            && let Some(other) = self.unload_if(|_| true)
         {
             unloaded.push(other);
             model = self.try_load(bundle).ok();
@@ -53,9 +76,11 @@ impl ModelManager {
         model
     }
 
-    fn unload_latest(&self) -> Option<Arc<Bundle>> {
+    /// The latest such model.
+    fn unload_if(&self, is_it: impl Fn(&Model) -> bool) -> Option<Arc<Bundle>> {
         let mut held = self.held.lock().unwrap();
-        let model = held.models.pop()?;
+        let place = held.models.iter().rposition(|it| is_it(it))?;
+        let model = held.models.remove(place);
         self.server.offer(held.offered());
         drop(held);
         let bundle = model.bundle.clone();

@@ -16,6 +16,7 @@ use rustix::process::{
     Pid, Signal, WaitOptions, getpid, getppid, set_parent_process_death_signal, wait,
 };
 use tailcut_bundle::Bundle;
+use tailcut_bundle::answers::deciding_libraries;
 use tailcut_core::{Code, Role, SizeId};
 use tailcut_photo::{PhotoError, decode_job};
 use tailcut_runtime::crew::Elastic;
@@ -56,7 +57,8 @@ pub fn run_loader(keep_freed_memory: fn(usize)) -> Result<()> {
     if let Err(error) = tailcut_runtime::imitate(&order.processor) {
         return Ok(server.send(&Progress::CannotImitate(describe(&error)), &[])?);
     }
-    if tailcut_runtime::libraries().is_ok_and(|it| it != order.libraries) {
+    let libraries = tailcut_runtime::libraries();
+    if libraries.is_ok_and(|it| deciding_libraries(&it, order.cache_decides) != order.libraries) {
         return Ok(server.send(&Progress::OtherLibraries, &[])?);
     }
     // If memory runs out, the kernel should end this load and nothing that serves.
@@ -66,7 +68,7 @@ pub fn run_loader(keep_freed_memory: fn(usize)) -> Result<()> {
         let out = File::from(files.pop().context("it got no file to record in")?);
         let recorded =
             at_priority(order.in_idle_time, || record(&order, files, out, limit, &server))?;
-        server.send(&Progress::Ended(recorded.map_err(|it| describe(&it))), &[])?;
+        server.send(&Progress::after(&recorded), &[])?;
         exit(0)
     }
     let loaded = load(&order, files, &server);
@@ -76,7 +78,7 @@ pub fn run_loader(keep_freed_memory: fn(usize)) -> Result<()> {
     if loaded.is_err() && !(is_on_cpu && order.device.check().is_ok()) {
         server.send(&Progress::DeviceFails, &[])?;
     }
-    server.send(&Progress::Ended(loaded.as_ref().map(drop).map_err(describe)), &[])?;
+    server.send(&Progress::after(&loaded), &[])?;
     let Ok((mut loaded, code)) = loaded else { exit(0) };
     INTERRUPTER.get_or_init(|| loaded.runtime.interrupter());
 
@@ -96,7 +98,7 @@ pub fn run_loader(keep_freed_memory: fn(usize)) -> Result<()> {
             Err(error) => tracing::warn!("cannot start a worker: {error}"),
         }
     }
-    // Or a server that is a container's first process would inherit them.
+    // The server takes our end to mean that all of the model's memory is free.
     reap(WaitOptions::empty());
     exit(0)
 }

@@ -77,6 +77,11 @@ impl Failure {
         }
     }
 
+    /// Whether the same input could well end the same way in another worker.
+    pub fn may_be_the_inputs(&self) -> bool {
+        self.drop_reason() == DropReason::Crashed || matches!(self, Self::NoMemory(_))
+    }
+
     /// As an error whose type says what the caller should do.
     pub fn into_error(self) -> anyhow::Error {
         match self {

@@ -1,7 +1,7 @@
 //! The server's end of a loader.
 
 use std::fs::File;
-use std::io::{BufRead, BufReader, Seek, Write};
+use std::io::{self, BufRead, BufReader, Seek, Write};
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::fs::FileExt;
 use std::os::unix::process::{CommandExt, ExitStatusExt};
@@ -13,13 +13,14 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail};
 use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::process::{Pid, Signal, kill_process};
-use tailcut_bundle::answers::KnownAnswers;
+use tailcut_bundle::answers::{KnownAnswers, cache_decides, deciding_libraries};
+use tailcut_bundle::memory::{NoMemory, oom_kills};
 use tailcut_bundle::{Bundle, Processor};
 use tailcut_observe::log::BackgroundStderr;
-use tailcut_runtime::{Device, Library, Order, Provider, libraries, processor};
+use tailcut_runtime::{Device, Library, Order, Provider, libraries, names_a_shortage, processor};
 
 use super::channel::Channel;
-use super::failure::Failure;
+use super::failure::{Failure, LoaderEnded};
 use super::messages::{Load, Progress};
 use super::system::exit_to_restart;
 use super::timer::{Limits, Timer};
@@ -30,6 +31,8 @@ use crate::settings::Settings;
 /// The runtime may take this many times as long to build a model, or for a first run that is sure to
 /// end, as it may for one that might not. That is ten minutes by default.
 const BUILD_IN_RUNS: u32 = 120;
+/// A process learns the size of the cache from the core that it starts on, and cores may be of two kinds.
+const TRIES_FOR_LIBRARIES: usize = 32;
 
 /// The process ends once this and its workers are dropped.
 pub struct Loader {
@@ -55,12 +58,27 @@ impl Drop for Loader {
     }
 }
 
-/// The kernel does that when memory runs out, but so may anyone.
+/// A loader has ended before its load did.
 #[derive(Debug, thiserror::Error)]
-#[error(
-    "the process that was loading it ended with {0}\nhint: the kernel does that when memory runs out, so give the server more"
-)]
-struct Killed(ExitStatus);
+enum Death {
+    #[error(
+        "the process that was loading it ended with {0}\nhint: the kernel does that when memory runs out, so give the server more"
+    )]
+    OutOfMemory(ExitStatus),
+    #[error(
+        "the process that was loading it ended with {0}\nhint: this ONNX Runtime cannot run the model, so export it again or use another release"
+    )]
+    Crashed(ExitStatus),
+}
+
+/// Whether a load has failed for want of memory, which says nothing of the model's outputs.
+pub fn is_for_memory(error: &anyhow::Error) -> bool {
+    error.is::<NoMemory>() || matches!(error.downcast_ref(), Some(Death::OutOfMemory(_)))
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("ONNX Runtime or the C library has been replaced")]
+struct OtherLibraries;
 
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
@@ -103,9 +121,16 @@ impl Loader {
         Self::start(Job { bundle, device, processor, record_in: None }, settings, priority)
     }
 
+    /// Only what happens twice in a row is put down to the model.
     fn start(job: Job, settings: &Settings, priority: &mut Priority) -> Result<Self> {
-        match Self::try_once(job, fits_with_ease(job.bundle), settings, priority) {
-            Err(error) if error.is::<Killed>() => Self::try_once(job, false, settings, priority),
+        let mut start = |has_ample_memory| {
+            (0..TRIES_FOR_LIBRARIES)
+                .map(|_| Self::try_once(job, has_ample_memory, settings, priority))
+                .find(|it| !it.as_ref().is_err_and(anyhow::Error::is::<OtherLibraries>))
+                .unwrap_or_else(|| exit_to_restart(&OtherLibraries.to_string()))
+        };
+        match start(fits_with_ease(job.bundle)) {
+            Err(error) if error.is::<Death>() => start(false),
             result => result,
         }
     }
@@ -119,13 +144,15 @@ impl Loader {
         let is_in_haste = has_ample_memory && !priority.is_low() && settings.cores() > 1;
         let ((channel, theirs), Job { bundle, device, .. }) = (Channel::pair()?, job);
         job.record_in.map(|mut it| it.set_len(0).and_then(|()| it.rewind())).transpose()?;
+        let (cache_decides, oom_kills_before) = (cache_decides(bundle), oom_kills());
         let order = Load {
             dir: bundle.dir().into(),
             files: bundle.held().keys().cloned().collect(),
             digest: bundle.digest_hex().into(),
             may_set_precedent: bundle.precedent().is_some_and(|it| it.is_proposal),
             device,
-            libraries: libraries()?,
+            libraries: deciding_libraries(&libraries()?, cache_decides),
+            cache_decides,
             processor: job.processor.clone(),
             method: bundle.method(),
             needs_kernels: device.execution_provider == Provider::Cpu
@@ -158,9 +185,7 @@ impl Loader {
                 Ok(Progress::Ended(Ok(()))) => {
                     return Ok(Self { channel, pid, device, thread: Some(ended) });
                 }
-                Ok(Progress::OtherLibraries) => {
-                    exit_to_restart("ONNX Runtime or the C library has been replaced")
-                }
+                Ok(Progress::OtherLibraries) => bail!(OtherLibraries),
                 Ok(Progress::CannotImitate(why)) => bail!(CannotImitate(why)),
                 // It may need other files of its own release.
                 Ok(Progress::DeviceFails) if Library::get().is_some_and(Library::is_replaced) => {
@@ -169,8 +194,19 @@ impl Loader {
                     )
                 }
                 Ok(Progress::DeviceFails) => {}
-                Ok(Progress::Ended(Err(problem))) => bail!(problem),
-                Err(_) => return Err(death(ended.join().ok().flatten().context("it was lost")?)),
+                Ok(Progress::NoMemory(full)) => bail!(full),
+                Ok(Progress::Ended(Err(problem))) => return Err(from_loader(problem)),
+                Err(_) => {
+                    let status = ended.join().ok().flatten().ok_or(LoaderEnded)?;
+                    return Err(match status.signal() {
+                        Some(libc::SIGKILL) if oom_kills() == oom_kills_before => {
+                            anyhow!(LoaderEnded)
+                                .context("the process that was loading it was killed")
+                        }
+                        Some(libc::SIGKILL) => Death::OutOfMemory(status).into(),
+                        _ => Death::Crashed(status).into(),
+                    });
+                }
             }
         }
     }
@@ -208,10 +244,6 @@ fn spawn(arguments: &[&str], socket: OwnedFd) -> Result<(Pid, JoinHandle<Option<
     Ok((started.recv()?.context("cannot start a process to load it")?, ended))
 }
 
-fn death(status: ExitStatus) -> anyhow::Error {
-    if status.signal() == Some(libc::SIGKILL) {
-        return Killed(status).into();
-    }
-    let hint = "this ONNX Runtime cannot run the model, so export it again or use another release";
-    anyhow!("the process that was loading it ended with {status}\nhint: {hint}")
+fn from_loader(problem: String) -> anyhow::Error {
+    if names_a_shortage(&problem) { io::Error::other(problem).into() } else { anyhow!(problem) }
 }

@@ -6,7 +6,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tailcut_bundle::answers::Method;
-use tailcut_bundle::{Processor, floats};
+use tailcut_bundle::memory::NoMemory;
+use tailcut_bundle::{BundleError, Processor, floats};
 use tailcut_core::Output;
 use tailcut_runtime::allowance::Refusal;
 use tailcut_runtime::{Alignment, Device, Order};
@@ -18,8 +19,9 @@ pub struct Load {
     pub files: Vec<String>,
     pub digest: String,
     pub device: Device,
-    /// Those that the server started with.
+    /// Those that the server started with, and the size of its cache if that decides any bit.
     pub libraries: String,
+    pub cache_decides: bool,
     /// The one to compute as.
     pub processor: Processor,
     pub method: Method,
@@ -48,7 +50,18 @@ pub enum Progress {
     CannotImitate(String),
     /// The runtime does not start, or an execution provider fails on a model that the CPU has loaded.
     DeviceFails,
+    NoMemory(NoMemory),
     Ended(Result<(), String>),
+}
+
+impl Progress {
+    pub fn after<T>(load: &anyhow::Result<T>) -> Self {
+        match load.as_ref().map_err(|it| (it, it.downcast_ref())) {
+            Ok(_) => Self::Ended(Ok(())),
+            Err((_, Some(BundleError::NoMemory(full)))) => Self::NoMemory(full.clone()),
+            Err((error, _)) => Self::Ended(Err(describe(error))),
+        }
+    }
 }
 
 /// A worker's first message.

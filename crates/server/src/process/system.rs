@@ -5,7 +5,7 @@
 use std::time::Duration;
 use std::{fs, io};
 
-use rustix::process::Pid;
+use rustix::process::{Pid, WaitOptions, getpid, wait};
 
 /// The thread then runs only while a core has nothing else to do. Only a privileged process could undo that.
 pub fn enter_idle_class(thread: Option<Pid>) -> bool {
@@ -59,6 +59,16 @@ pub fn fork() -> io::Result<bool> {
     match unsafe { libc::fork() } {
         -1 => Err(io::Error::last_os_error()),
         child => Ok(child == 0),
+    }
+}
+
+/// A container's first process inherits the workers of each loader that is killed. They become children
+/// of its main thread, which must be the one to run this, and which starts none of its own.
+pub async fn reap_orphans() {
+    let options = WaitOptions::from_bits_retain((libc::WNOHANG | libc::__WNOTHREAD) as u32);
+    while getpid().is_init() {
+        while let Ok(Some(_)) = wait(options) {}
+        tokio::time::sleep(Duration::from_secs(1)).await;
     }
 }
 

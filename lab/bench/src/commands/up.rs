@@ -1,15 +1,18 @@
 //! `tailcut up`
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use tailcut_bundle::{Bundle, demo_dir};
 use tailcut_core::frontend::Policy;
-use tailcut_fleet::Model;
 use tailcut_fleet::commands::deploy::stored_among;
 use tailcut_fleet::store::Address;
 use tailcut_fleet::timing::{self as advice, Timing};
+use tailcut_fleet::{Model, Report};
 use tailcut_objects::Local;
 use tailcut_runtime::{bare, timing};
 use tailcut_workload::Workload;
@@ -19,6 +22,7 @@ use crate::assets::BundleArgs;
 use crate::cluster::{Cluster, Setup};
 use crate::interrupt;
 
+const LOOK_FOR_REFUSALS_EVERY: Duration = Duration::from_secs(1);
 /// Enough racks for a group of four and its parity query, and no injected delay.
 const SMALL_FLEET: &str = "
     duration_s = 1
@@ -117,7 +121,7 @@ pub fn run(args: Args) -> Result<()> {
     let _ = fs::remove_file(&fleet_file);
 
     let setup = Setup { policy: args.policy, ..Setup::new(&workload, &bundles, &args.state) };
-    let mut cluster = match Cluster::start(&setup, &[]) {
+    let mut cluster = match telling_of_refusals(&args.state, || Cluster::start(&setup, &[])) {
         Err(_) if interrupt::requested() => return Ok(()),
         started => started?,
     };
@@ -152,6 +156,34 @@ pub fn run(args: Args) -> Result<()> {
     }
     let _ = fs::remove_file(fleet_file);
     Ok(())
+}
+
+/// A server that refuses a version keeps the fleet from starting, until its user mends that.
+fn telling_of_refusals<T>(state: &Path, start: impl FnOnce() -> T) -> T {
+    let ((starting, started), folder) = (mpsc::channel::<()>(), state.join("store"));
+    let watch = move || {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().ok()?;
+        let mut told = BTreeSet::new();
+        while started.recv_timeout(LOOK_FOR_REFUSALS_EVERY) == Err(RecvTimeoutError::Timeout) {
+            let store = Address::Folder(folder.clone()).open().ok()?;
+            let reports = runtime.block_on(Report::list(&*store)).unwrap_or_default();
+            for (digest, problem) in reports.into_iter().flat_map(|it| it.problems) {
+                if problem.fatal && told.insert(digest) {
+                    eprintln!(
+                        "warning: the servers cannot load a version: {}\n\
+                         hint: commands for this fleet need `--store {}`, and may run while it waits",
+                        problem.reason,
+                        folder.display()
+                    );
+                }
+            }
+        }
+        Some(())
+    };
+    _ = std::thread::Builder::new().spawn(watch);
+    let result = start();
+    drop(starting);
+    result
 }
 
 /// Whether it is what a runner that was killed would have left, so that it may be written over.

@@ -5,9 +5,10 @@
 //! sight may still follow it. A store that has lost it gets it back from those servers, or from its
 //! [second copy](SecondCopy). If it is given another meanwhile, all change to that.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::future::pending;
 use std::mem::replace;
+use std::sync::Mutex;
 use std::time::Duration;
 
 use anyhow::{Context as _, Result};
@@ -17,6 +18,7 @@ use tailcut_bundle::{Bundle, Processor};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep};
 
+use super::latest;
 use crate::backoff::{Backoff, jittered};
 use crate::node::context::Context;
 use crate::records::checksum::Checksum;
@@ -39,7 +41,11 @@ struct Draft {
 
 /// The precedents that this node has seen in the store, by their keys. It can follow them while the store is down.
 #[derive(Default)]
-pub struct Precedents(watch::Sender<BTreeMap<String, Precedent>>);
+pub struct Precedents {
+    known: watch::Sender<BTreeMap<String, Precedent>>,
+    /// The keys whose second copy we have found missing, so that a load need not wait for the bundle store.
+    uncopied: Mutex<BTreeSet<String>>,
+}
 
 impl Precedents {
     /// Has `load` load the bundle by its precedent, after setting one if there is none.
@@ -51,16 +57,45 @@ impl Precedents {
         load: impl Fn(Precedent) -> Loaded,
     ) -> Result<()> {
         let key = key(version);
-        let known = self.0.borrow().get(&key).cloned();
+        let known = self.known.borrow().get(&key).cloned();
         let precedent = match known {
             Some(known) => known,
-            None => {
-                restore(context, address, version).await?;
-                agree(context, (version, bundle), platform, &load).await?
-            }
+            None => match self.restore(context, address, version).await? {
+                Some(copy) => copy,
+                None => agree(context, (version, bundle), platform, &load).await?,
+            },
         };
-        self.0.send_modify(|it| _ = it.insert(key, precedent.clone()));
+        self.known.send_modify(|it| _ = it.insert(key, precedent.clone()));
         load(precedent).await
+    }
+
+    /// Puts the second copy in a store that has no precedent, and returns it if the store is down. A version
+    /// that was never loaded has neither.
+    pub async fn restore(
+        &self,
+        context: &Context,
+        address: &Address,
+        version: &Version,
+    ) -> Result<Option<Precedent>> {
+        let (store, key) = (&*context.session.store, &key(version));
+        let stored = store.get(Section::Reports, key).await.map(|it| parse(it.as_deref()));
+        let may_do_without = stored.is_ok() && self.uncopied.lock().unwrap().contains(key);
+        let copy = match second_copy(context, address, version) {
+            Some(copy) if !matches!(stored, Ok(Some(_))) => match copy.read().await {
+                Err(_) if may_do_without => None,
+                read => read?,
+            },
+            _ => None,
+        };
+        match (stored, copy) {
+            (Err(_), Some(copy)) => Ok(Some(copy)),
+            (Ok(_), Some(lost)) => propose(store, key, &lost).await.map(|_| None),
+            (Ok(None), None) => {
+                self.uncopied.lock().unwrap().insert(key.clone());
+                Ok(None)
+            }
+            (stored, None) => stored.map(|_| None),
+        }
     }
 
     /// Reads the version's, if the store has one, so that a load can end after the store is lost.
@@ -68,7 +103,7 @@ impl Precedents {
         let key = key(version);
         if let Some(held) = parse(store.get(Section::Reports, &key).await.ok().flatten().as_deref())
         {
-            self.0.send_modify(|it| _ = it.entry(key).or_insert(held));
+            self.known.send_modify(|it| _ = it.entry(key).or_insert(held));
         }
     }
 
@@ -76,14 +111,14 @@ impl Precedents {
     /// store has another.
     pub async fn keep(&self, store: &dyn Store, version: &Version, overruled: &Notify) {
         let key = key(version);
-        _ = self.0.subscribe().wait_for(|it| it.contains_key(&key)).await;
+        _ = self.known.subscribe().wait_for(|it| it.contains_key(&key)).await;
         let (mut stored, mut backoff) = (store.watch(Section::Reports, &key), Backoff::default());
         while stored.changed().await.is_ok() {
-            let known = self.0.borrow()[&key].clone();
+            let known = self.known.borrow()[&key].clone();
             match propose(store, &key, &known).await {
                 Ok(held) if held == known => {}
                 Ok(held) => {
-                    self.0.send_modify(|it| _ = it.insert(key.clone(), held));
+                    self.known.send_modify(|it| _ = it.insert(key.clone(), held));
                     overruled.notify_one();
                 }
                 Err(_) => {
@@ -97,7 +132,7 @@ impl Precedents {
 
     /// Writes the second copy of the version's whenever we learn another. Many fleets' servers may not.
     pub async fn keep_copy(&self, context: &Context, address: &Address, version: &Version) {
-        let (key, mut known, mut copied) = (key(version), self.0.subscribe(), None);
+        let (key, mut known, mut copied) = (key(version), self.known.subscribe(), None);
         loop {
             _ = known.wait_for(|it| it.get(&key) != copied.as_ref()).await;
             sleep(context.session.layout().spread().mul_f64(rand::random())).await;
@@ -111,23 +146,8 @@ impl Precedents {
 }
 
 fn second_copy(context: &Context, address: &Address, version: &Version) -> Option<SecondCopy> {
-    let view = context.view.borrow();
-    // Its bundle may have moved since the load began.
-    let mut versions = view.models.values().flat_map(|it| it.versions.values());
-    let latest = versions.find(|it| it.digest == version.digest && it.answers == version.answers);
-    SecondCopy::of(latest.unwrap_or(version), address, view.key.as_ref()?.id()).ok()
-}
-
-/// Puts the second copy in a store that has no precedent. A version that was never loaded has neither.
-async fn restore(context: &Context, address: &Address, version: &Version) -> Result<()> {
-    let (store, key) = (&*context.session.store, &key(version));
-    if parse(store.get(Section::Reports, key).await?.as_deref()).is_none()
-        && let Some(copy) = second_copy(context, address, version)
-        && let Some(lost) = copy.read().await?
-    {
-        propose(store, key, &lost).await?;
-    }
-    Ok(())
+    let latest = latest(context, version);
+    SecondCopy::of(&latest, address, context.view.borrow().key.as_ref()?.id()).ok()
 }
 
 /// The store's precedent. If it has none, this server loads the bundle by the proposal, and sets one.
