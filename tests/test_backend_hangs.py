@@ -95,3 +95,19 @@ def test_the_cpu_answers_for_the_old_version_after_one_timeout_beside_a_canary(n
         return reason(fleet, next(others), version=1, timeout=2_000_000)
 
     assert not any(seen := reason_behind_the_canary(it) for it in images[1:20]), seen
+
+
+def test_the_cpus_answer_in_time_while_every_backend_is_paused(nodes, images):
+    class Pausing(StandIn):
+        def scores(self, name, inputs):
+            is_awake.wait()
+            return super().scores(name, inputs)
+
+    (is_awake := Event()).set()
+    nodes.run("deploy", DEMO_BUNDLE)
+    start_behind(nodes, [Pausing(DEMO_BUNDLE) for _ in range(2)])
+    nodes.callback(is_awake.set)
+    wait_for_links(fleet := nodes.frontend(deadline_ms=4000), 2)
+    assert not any(reason(fleet, it) for it in images[:20])
+    is_awake.clear()
+    assert not any(seen := reason(fleet, it) for it in images[20:60]), seen

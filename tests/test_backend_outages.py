@@ -66,7 +66,7 @@ def test_the_cpu_answers_once_one_job_has_timed_out_in_a_backend_that_hangs(node
     nodes.callback(end.set)
     (server := nodes.server(*backend.flags, lanes=1)).ready()
     wait_for_links(fleet := nodes.frontend(deadline_ms=4000), 1)
-    assert not answered_by(fleet, images[:1])
+    assert answered_by(fleet, images[:1]) and backend.is_hung
     server.wait_for_log("the backend failed")
     assert answered_by(fleet, images[1:2])
 

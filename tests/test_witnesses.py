@@ -4,8 +4,9 @@ import signal
 
 import pytest
 
-from fleets import wait_until
+from fleets import frozen, wait_until
 from monitoring import is_ready
+from open_bugs import final_check, open_bug
 from test_known_answers import on, scores
 from test_upgrade import OLDEST, PREVIOUS
 from variants import constant, ending_in, node, run
@@ -98,3 +99,14 @@ def test_known_answers_settle_a_tie(nodes, images, right):
     nodes.run("record-answers")
     assert_only_right_answers(frontend, [sound], images, right)
     wait_until(lambda: DIFFERS not in " ".join(status(nodes)["warnings"]), "no warning")
+
+
+@open_bug("a server of release 0.5 confirms nothing")
+def test_two_machines_serve_a_version_with_no_answers_throughout_the_upgrade(nodes, images, right):
+    second, frontend = start(nodes, "two", program=PREVIOUS), nodes.frontend(deadline_ms=1000)
+    start(nodes, "one")
+    wait_until(lambda: scores(frontend, images[:1]) == right, "an answer")
+    # It stays listed, as it does for a while after it is killed.
+    with frozen(second.process.pid):
+        answer = scores(frontend, images[:1])
+    final_check(answer == right, answer)

@@ -450,6 +450,7 @@ impl Driver {
                         input,
                         self.core.yields(lane),
                         self.core.is_cpu_only(lane),
+                        self.core.slack(lane, now()),
                     );
                     self.gate.start(&inference, now());
                     self.jobs.add(inference);

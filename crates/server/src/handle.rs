@@ -111,6 +111,7 @@ impl Handle {
             used: false.into(),
             is_on_trial: false.into(),
             tolerance,
+            calls: Arc::default(),
             engine,
             embedded,
             reference,

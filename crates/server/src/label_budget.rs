@@ -58,3 +58,18 @@ impl LabelBudget {
         *self = Self::new(self.share);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A wrong file that is right on most inputs looks the same (journal 7111).
+    #[test]
+    #[should_panic(expected = "every answer is still compared")]
+    fn known_issue_one_clients_mislabels_do_not_keep_a_backend_at_the_cpus_speed() {
+        let mut budget = LabelBudget::default();
+        (0..20).for_each(|input| _ = budget.count_mislabel(&input.to_string().into()));
+        (0..100_000).for_each(|_| budget.count_right());
+        assert!(!budget.is_exceeded(), "every answer is still compared");
+    }
+}

@@ -30,6 +30,7 @@ mod mailbox;
 mod manager;
 mod meter;
 mod model;
+mod overdue;
 mod priority;
 mod probes;
 mod process;

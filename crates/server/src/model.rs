@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use bytes::Bytes;
 use tailcut_bundle::Bundle;
@@ -12,6 +13,7 @@ use tailcut_core::{Digest, Output, Role};
 use crate::embedded::Embedded;
 use crate::engine::{Engine, Mishap};
 use crate::examiner::Examiner;
+use crate::overdue::Calls;
 use crate::process::{Damaged, Failure, Lease, Reply};
 use crate::reference::Reference;
 use crate::tolerance::Tolerance;
@@ -23,6 +25,7 @@ pub struct Model {
     /// A rollout is judging it, and must see what it does to a backend.
     pub(crate) is_on_trial: AtomicBool,
     pub(crate) tolerance: Tolerance,
+    pub(crate) calls: Arc<Calls>,
     /// These three are let go of before the examiner, so that freeing them never falls to the serving loop.
     pub(crate) engine: Arc<dyn Engine>,
     /// The engine again, unless that is a backend.
@@ -39,6 +42,7 @@ impl Model {
             used: false.into(),
             is_on_trial: false.into(),
             tolerance: self.tolerance,
+            calls: self.calls.clone(),
             engine: self.engine.clone(),
             embedded: self.embedded.clone(),
             reference: self.reference.clone(),
@@ -87,6 +91,8 @@ pub struct Inference {
     /// The lanes that it may use at present.
     pub(crate) lanes: u8,
     cpu_only: bool,
+    /// How much later it could have started.
+    slack: Duration,
     /// The engine's count as it began.
     loads: u64,
 }
@@ -106,19 +112,51 @@ impl Inference {
         input: Bytes,
         yields: bool,
         cpu_only: bool,
+        slack: Duration,
     ) -> Self {
         model.used.store(true, Relaxed);
-        Self { lane, loads: model.engine.loads(), model, role, input, yields, lanes: 1, cpu_only }
+        Self {
+            lane,
+            loads: model.engine.loads(),
+            model,
+            role,
+            input,
+            yields,
+            lanes: 1,
+            cpu_only,
+            slack,
+        }
     }
 
     /// Runs a backend's job from start to end, on this thread.
     pub(crate) fn run(self) -> Outcome {
-        let Model { engine, examiner, .. } = &*self.model;
-        if self.cpu_only || examiner.trouble().is_some() || engine.is_set_aside() {
+        let Model { engine, examiner, calls, .. } = &*self.model;
+        let is_out =
+            examiner.trouble().is_some() || engine.is_set_aside() || calls.is_any_overdue();
+        if self.cpu_only || is_out {
             return self.run_on_cpu();
         }
-        let result = engine.run(self.role, &self.input);
-        self.conclude(result)
+        match self.call_backend() {
+            Some(result) => self.conclude(result),
+            // Its input may be what hangs the backend, and must not go on to others.
+            None => self.recover(true),
+        }
+    }
+
+    /// `None` if it is overdue.
+    fn call_backend(&self) -> Option<Result<Output, Mishap>> {
+        let (model, role, input) = (self.model.clone(), self.role, self.input.clone());
+        let (ask, examiner) = (move || model.engine.run(role, &input), self.model.examiner.clone());
+        let late = move |result| match result {
+            Err(Mishap::Wrong(error)) => examiner.accuse(error),
+            Err(_) => examiner.check_soon(),
+            Ok(_) => {}
+        };
+        let (calls, reference) = (&self.model.calls, self.reference());
+        match (!reference.samples()).then(|| calls.start(ask.clone(), late)).flatten() {
+            Some(call) => call.result_within(calls.patience(self.slack, reference.cost)),
+            None => Some(ask()),
+        }
     }
 
     fn reference(&self) -> &Reference {

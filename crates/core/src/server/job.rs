@@ -17,6 +17,8 @@ pub struct Held {
     pub received: Time,
     pub extra: bool,
     pub cpu_only: bool,
+    /// Had it started any later, it would not be in time.
+    pub last_start: Time,
     pub tenant: u64,
     pub priority: Priority,
     /// The lanes that it holds, and the most that it can use.

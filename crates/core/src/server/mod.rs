@@ -258,6 +258,11 @@ impl<I, O: Clone> Server<I, O> {
         self.lanes.job(lane).is_some_and(|it| it.cpu_only)
     }
 
+    /// How much later this lane's job could start again, and still be in time.
+    pub fn slack(&self, lane: usize, now: Time) -> Duration {
+        self.lanes.job(lane).map_or(Duration::ZERO, |it| it.last_start - now)
+    }
+
     /// The outputs that are kept for collection.
     pub fn retained_bytes(&self) -> usize {
         self.retained.bytes()
@@ -325,6 +330,7 @@ impl<I, O: Clone> Server<I, O> {
             received: now,
             extra,
             cpu_only,
+            last_start,
             priority,
             width,
             widest,
