@@ -1,5 +1,8 @@
 """A server that was away, or that runs an earlier release, gives a version no second answer."""
 
+import shutil
+import time
+
 import numpy as np
 import pytest
 
@@ -90,6 +93,45 @@ def test_a_server_that_missed_record_answers_goes_on_if_no_score_has_changed(nod
     nodes.run("record-answers", "fashion")
     wait_until(lambda: sound.log.read_text().count("loaded version") == 2, "a second load")
     assert one_answer(frontend, [sound, away], dark) == before
+
+
+def test_a_server_that_missed_an_undeploy_is_left_out_when_the_version_comes_back(nodes, images):
+    on(nodes, processors.SSE)
+    path = steep_in_the_dark(nodes.folder / "fashion.onnx")
+    nodes.run("deploy", path)
+    (link := nodes.folder / "link").symlink_to(nodes.folder / "store")
+    sound, away = start(nodes, "sound"), start(nodes, "away", TAILCUT_STORE=str(link))
+    frontend, dark = nodes.frontend(), images // 32
+    before = one_answer(frontend, [sound, away], dark)
+    link.unlink()
+    link.touch()
+    nodes.run("undeploy", "fashion", "--force")
+    nodes.run("deploy", path, "--compute-as=sse")
+    wait_until(lambda: sound.log.read_text().count("loaded version") == 2, "a second load")
+    ran = runs(away)
+    # That is longer than a server takes to offer a version again.
+    until = time.monotonic() + 8
+    after = wait_until(lambda: scores(frontend, dark[:100]), "an answer")
+    while time.monotonic() < until:
+        assert one_answer(frontend, [sound], dark) == after != before
+    assert runs(away) == ran
+
+
+def test_a_server_that_cannot_fetch_new_answers_gives_up_the_old_scores(nodes, images):
+    on(nodes, processors.SSE)
+    nodes.run("deploy", steep_in_the_dark(nodes.folder / "fashion.onnx"))
+    frontend, dark = nodes.frontend(), images // 32
+    start(nodes, "sound", TAILCUT_CACHE=str(nodes.folder / "other")).process.terminate()
+    # It sees the store, with the bundles as they are now.
+    shutil.copytree(nodes.folder / "store/bundles", (view := nodes.folder / "view") / "bundles")
+    for part in (nodes.folder / "store").iterdir():
+        if part.name != "bundles":
+            (view / part.name).symlink_to(part)
+    blind = start(nodes, "blind", TAILCUT_STORE=str(view))
+    one_answer(frontend, [blind], dark)
+    nodes.run("record-answers", "fashion", "--compute-as=sse")
+    blind.wait_for_log("cannot load")
+    wait_until(lambda: scores(frontend, dark[:100]) is None, "a refusal")
 
 
 @open_bug("servers of release 0.5 follow no precedent, and each kind has its own sums")

@@ -45,6 +45,7 @@ pub struct Bundle {
     misread_as_logits: Option<&'static str>,
     held: Held,
     answers: Option<Arc<KnownAnswers>>,
+    answers_sha256: Option<String>,
     own_answers: Option<Arc<KnownAnswers>>,
     precedent: Option<Precedent>,
     method: Method,
@@ -104,6 +105,7 @@ impl Bundle {
             misread_as_logits: None,
             held,
             answers: None,
+            answers_sha256: None,
             own_answers: None,
             precedent: None,
             method: Method::default(),
@@ -163,7 +165,16 @@ impl Bundle {
     }
 
     pub fn with_answers(self, answers: KnownAnswers) -> Self {
-        Self { answers: Some(answers.into()), ..self }
+        Self { answers: Some(answers.into()), answers_sha256: None, ..self }
+    }
+
+    /// The same for those that were read from a file with this SHA-256.
+    pub fn with_stored_answers(self, answers: KnownAnswers, sha256: String) -> Self {
+        Self { answers_sha256: Some(sha256), ..self.with_answers(answers) }
+    }
+
+    pub fn answers_sha256(&self) -> Option<&str> {
+        self.answers_sha256.as_deref()
     }
 
     /// What each load on this server must give, computing as their [processor](KnownAnswers::processor).

@@ -31,8 +31,8 @@ mod node;
 pub use commands::deploy::deploy;
 pub use node::{FailedInputs, Host, Node, NodeArgs, Pushes, Served};
 pub use records::{
-    Announcement, Defaults, Findings, GRACE, HeardTerms, Kind, LeaseState, Member, Model,
-    ModelSummary, Outcome, Placement, Report, Serials, Settings, Version, Withdrawn,
+    Announcement, AnswersId, Defaults, Findings, GRACE, HeardTerms, Kind, LeaseState, Member,
+    Model, ModelSummary, Outcome, Placement, Report, Reproduced, Settings, Version, Withdrawn,
 };
 pub use server_link::Notice;
 pub use session::Partners;

@@ -16,7 +16,7 @@ use tailcut_core::protocol::{
 use tailcut_core::rumours::Rumours;
 use tailcut_core::server::{Action, Event, PeerId, Rechecks, Server};
 use tailcut_core::{Digest, Output};
-use tailcut_fleet::{Announcement, Findings, Notice, Partners, Pushes, Serials, Withdrawn};
+use tailcut_fleet::{Announcement, Findings, Notice, Partners, Pushes, Reproduced, Withdrawn};
 use tailcut_observe::metrics::ServerSnapshot;
 use tailcut_secure::Stream;
 use tailcut_wire::{Heard, Link, LinkError, Links, now};
@@ -51,7 +51,7 @@ pub struct Driver {
     evidence: KeptEvidence,
     rumours: Rumours,
     announcement: Option<Announcement>,
-    serials: Serials,
+    reproduced: Reproduced,
     /// Where each link comes from.
     addresses: BTreeMap<u64, SocketAddr>,
     /// By link, as in [`Notice::ClosesWith`].
@@ -107,7 +107,7 @@ impl Driver {
             evidence: KeptEvidence::default(),
             rumours: Rumours::of_server(),
             announcement: None,
-            serials: Serials::new(),
+            reproduced: Reproduced::new(),
             addresses: BTreeMap::new(),
             processes: BTreeMap::new(),
             jobs,
@@ -305,14 +305,14 @@ impl Driver {
             }
             Command::Serve(_) if self.stopping => {}
             Command::Serve(models) => self.serve(models),
-            Command::AnnounceSerials(serials) => {
-                self.serials = serials;
+            Command::AnnounceReproduced(reproduced) => {
+                self.reproduced = reproduced;
                 if let Some(announcement) = self.announcement.take() {
                     self.execute(Command::Announce(announcement.into()));
                 }
             }
             Command::Announce(mut announcement) => {
-                announcement.serials = Some(self.serials.clone());
+                announcement.reproduced = self.reproduced.clone();
                 self.announcement = Some(*announcement);
                 self.frontends.clone().into_iter().for_each(|peer| self.announce_to(peer.0));
             }

@@ -6,7 +6,7 @@ use std::thread;
 use anyhow::Context;
 use tailcut_bundle::Bundle;
 use tailcut_core::protocol::Class;
-use tailcut_fleet::{Announcement, Findings, Partners, Pushes, Serials};
+use tailcut_fleet::{Announcement, Findings, Partners, Pushes, Reproduced};
 use tailcut_observe::metrics::ServerSnapshot;
 use tailcut_runtime::Provider;
 use tailcut_secure::{Acceptor, serve_strangers};
@@ -149,8 +149,8 @@ impl Handle {
         self.mailbox.post(Command::Announce(announcement.into()));
     }
 
-    pub(crate) fn announce_serials(&self, serials: Serials) {
-        self.mailbox.post(Command::AnnounceSerials(serials));
+    pub(crate) fn announce_reproduced(&self, reproduced: Reproduced) {
+        self.mailbox.post(Command::AnnounceReproduced(reproduced));
     }
 
     /// Takes frontends' connections until it is dropped.

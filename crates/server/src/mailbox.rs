@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::mpsc::Sender;
 
-use tailcut_fleet::{Announcement, Serials};
+use tailcut_fleet::{Announcement, Reproduced};
 use tailcut_observe::metrics::ServerSnapshot;
 use tailcut_secure::Stream;
 use tailcut_wire::Waker;
@@ -16,7 +16,7 @@ pub enum Command {
     Connected(Stream),
     Serve(Vec<Arc<Model>>),
     Announce(Box<Announcement>),
-    AnnounceSerials(Serials),
+    AnnounceReproduced(Reproduced),
     Examined(News),
     Ran(Outcome),
     Snapshot(oneshot::Sender<ServerSnapshot>),

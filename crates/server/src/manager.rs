@@ -18,7 +18,7 @@ use std::time::{Duration, Instant};
 use tailcut_bundle::Bundle;
 use tailcut_bundle::answers::Summary;
 use tailcut_bundle::memory::{self, NoMemory};
-use tailcut_fleet::{Announcement, Findings, GRACE, Host, Partners, Pushes, Serials};
+use tailcut_fleet::{Announcement, AnswersId, Findings, GRACE, Host, Partners, Pushes, Reproduced};
 use tokio::sync::{Notify, watch};
 use tokio::time::timeout_at;
 
@@ -27,6 +27,7 @@ use crate::model::Model;
 use crate::process::{is_for_memory, is_the_machines};
 use crate::{Handle, Priority, arithmetic, idle_time};
 
+const EARLIER_ANSWERS_ANNOUNCED: usize = 3;
 /// A bundle that has moved to other servers goes once it has had no job for this long.
 const LINGER: Duration = Duration::from_secs(30);
 /// A replaced version stays in memory for this long, unless another load needs the room.
@@ -58,7 +59,7 @@ struct Held {
     /// The models that frontends are not told of, since they may yet have to change.
     held_back: BTreeSet<String>,
     /// What frontends have been told of the `models`.
-    serials: Serials,
+    reproduced: Reproduced,
     /// See [`Host::confirm`].
     confirmed: BTreeMap<String, Summary>,
     /// The fallbacks that are loaded and not offered, and until when.
@@ -151,7 +152,7 @@ impl ModelManager {
     fn offer(&self, model: Arc<Model>) {
         let mut held = self.held.lock().unwrap();
         if held.lacks(&model.bundle) && held.wanted.contains(model.bundle.digest_hex()) {
-            self.announce_serial(&mut held, &model.bundle);
+            self.announce_answers(&mut held, &model.bundle);
             held.models.retain(|it| it.bundle.digest() != model.bundle.digest());
             model.is_on_trial.store(held.on_trial.contains(model.bundle.digest_hex()), Relaxed);
             held.displaced.remove(model.bundle.digest_hex());
@@ -162,17 +163,17 @@ impl ModelManager {
 
     /// Tells frontends that what we offer from now on is for the bundle's known answers. They then leave
     /// any server that has missed a change of the scores (journal 5152).
-    fn announce_serial(&self, held: &mut Held, bundle: &Bundle) {
-        let (digest, serial) = (bundle.digest_hex(), bundle.answers().map_or(0, |it| it.serial));
-        let (mut serials, mut range) = (held.serials.clone(), serial..=serial);
-        serials.retain(|it, _| held.copy_of(it).is_some());
-        let before = serials.remove(digest).unwrap_or(0..=0);
-        if held.copy_of(digest).is_some_and(|it| arithmetic::stays_the_same(it, bundle)) {
-            range = serial.min(*before.start())..=serial.max(*before.end());
-        }
-        serials.extend((range != (0..=0)).then(|| (digest.into(), range)));
-        if std::mem::replace(&mut held.serials, serials) != held.serials {
-            self.server.announce_serials(held.serials.clone());
+    fn announce_answers(&self, held: &mut Held, bundle: &Bundle) {
+        let (digest, id) = (bundle.digest_hex(), AnswersId::of(bundle.answers_sha256()));
+        let mut reproduced = held.reproduced.clone();
+        reproduced.retain(|it, _| held.copy_of(it).is_some());
+        let is_same = held.copy_of(digest).is_some_and(|it| arithmetic::stays_the_same(it, bundle));
+        let ids = reproduced.entry(digest.into()).or_default();
+        ids.retain(|it| is_same && *it != id);
+        ids.drain(..ids.len().saturating_sub(EARLIER_ANSWERS_ANNOUNCED));
+        ids.push(id);
+        if std::mem::replace(&mut held.reproduced, reproduced) != held.reproduced {
+            self.server.announce_reproduced(held.reproduced.clone());
         }
     }
 
@@ -202,7 +203,7 @@ impl ModelManager {
             held.displaced.insert(bundle.digest_hex().into());
             self.server.offer(held.offered());
         } else if held.copy_of(bundle.digest_hex()).is_some() {
-            self.announce_serial(held, bundle);
+            self.announce_answers(held, bundle);
         }
     }
 
@@ -333,8 +334,16 @@ impl Host for ModelManager {
         self.order.start_with(digests);
     }
 
-    fn load_failed(&self, digest: &str) {
+    fn load_failed(&self, digest: &str, answers: Option<&str>) {
         self.order.retain(|it| it != digest);
+        // Nothing shows that a copy for other answers has the scores that the version has now.
+        let held = &mut *self.held.lock().unwrap();
+        let is_outdated = |it: &mut Arc<Model>| {
+            it.bundle.digest_hex() == digest && it.bundle.answers_sha256() != answers
+        };
+        if held.models.extract_if(.., is_outdated).count() > 0 {
+            self.server.offer(held.offered());
+        }
     }
 
     fn hold_back(&self, digest: &str) {

@@ -311,7 +311,8 @@ pub async fn with_cached_answers(bundle: Bundle, sha256: &str) -> Result<Bundle>
     spawn_blocking(move || {
         check_file(&path, &sha256).with_context(|| format!("`{}` has gone", path.display()))?;
         let answers = KnownAnswers::from_bytes(&bundle, &read_unchanged(&path, &sha256)?);
-        Ok(bundle.with_answers(answers.map_err(|error| BadBundle(format!("{error:#}")))?))
+        let answers = answers.map_err(|error| BadBundle(format!("{error:#}")))?;
+        Ok(bundle.with_stored_answers(answers, sha256))
     })
     .await?
 }

@@ -91,32 +91,20 @@ fn renew(
         let (place, folder) =
             (bundles::location(old.stored_in.as_deref(), address)?, tempfile::tempdir()?);
         let stored = block_on(fetch(&place, &old, folder.path()))?;
-        let Some(mut bundle) = record(&stored, old.compute_as.as_deref())? else {
+        let Some(bundle) = record(&stored, old.compute_as.as_deref())? else {
             return Ok("keeps its known answers");
         };
-        // Servers that loaded it with none have announced the first serial.
-        if let Some(mut first) = bundle.answers().cloned().filter(|_| old.answers.is_none()) {
-            first.serial += 1;
-            bundle = bundle.with_answers(first);
-        }
-        let serial = bundle.answers().map_or(0, |it| it.serial);
         let store_answers = async {
             let answers = BundleStore::open(&place)?.put_answers(&bundle).await?;
-            // Serials begin again if the last answers were lost.
-            let missed_serial = old.missed_serial.filter(|it| *it <= serial);
             let compute_as = bundle.answers().and_then(|it| it.compute_as.clone());
-            let new = Version {
-                answers,
-                compute_as,
-                waives_answers: false,
-                missed_serial,
-                ..old.clone()
-            };
+            let (waives_answers, answers_were_missed) = (false, false);
+            let new =
+                Version { answers, compute_as, waives_answers, answers_were_missed, ..old.clone() };
             let store = &*address.open()?;
             let Some(stored) = replace_entry(store, model, version, &old, new).await? else {
                 return Ok(false);
             };
-            if let Err(error) = end_old_scores(store, args, stored, version, serial).await {
+            if let Err(error) = end_old_scores(store, args, stored, version).await {
                 eprintln!("warning: a server that is cut off may keep the old scores: {error:#}");
             }
             anyhow::Ok(true)
@@ -134,7 +122,6 @@ async fn end_old_scores(
     args: &StoreArgs,
     model: Model,
     version: &str,
-    serial: u32,
 ) -> Result<()> {
     let (name, ended) = (&model.name, Ended::Share(version));
     if !model.is_live(version) || withdrawal::is_heard_by_servers(store, name, ended).await? {
@@ -146,7 +133,7 @@ async fn end_old_scores(
         let Some(mut now) = transaction.model()?.filter(|it| !it.closing) else { return Ok(()) };
         let entry = now.versions.get_mut(version).filter(|it| it.answers == *recorded);
         let Some(entry) = entry else { return Ok(()) };
-        entry.missed_serial = Some(serial);
+        entry.answers_were_missed = true;
         if transaction.write_model(now).await?.is_some() {
             break;
         }

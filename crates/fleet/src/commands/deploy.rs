@@ -325,7 +325,8 @@ impl Deployment<'_> {
                 None => old.and_then(|it| it.compute_as.clone()),
             },
             waives_answers: answers.is_none(),
-            missed_serial: old.filter(|it| it.answers == answers).and_then(|it| it.missed_serial),
+            answers_were_missed: old
+                .is_some_and(|it| it.answers == answers && it.answers_were_missed),
             answers,
         };
         if let Some(old) = old {

@@ -36,8 +36,9 @@ pub trait Host: Send + Sync + 'static {
     /// The digests that are wanted here, the first deployed first. It comes before each [`keep`](Self::keep).
     fn expect_loads(&self, _digests: Vec<String>) {}
 
-    /// A try to fetch or load this bundle has failed. Another follows.
-    fn load_failed(&self, _digest: &str) {}
+    /// A try to fetch or load this bundle, for the known answers with this SHA-256, has failed. Another
+    /// follows.
+    fn load_failed(&self, _digest: &str, _answers: Option<&str>) {}
 
     /// The copy that it has may give outdated scores, and must not answer until the next [`load`](Self::load).
     fn hold_back(&self, _digest: &str) {}

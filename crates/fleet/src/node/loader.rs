@@ -140,7 +140,7 @@ impl Loader {
                 }
                 Err(error) => error,
             };
-            self.context.host.load_failed(&version.digest);
+            self.context.host.load_failed(&version.digest, version.answers.as_deref());
             let problem = Problem { reason: format!("{error:#}"), fatal: error.is::<BadBundle>() };
             let counted = (is_first && problem.fatal).then(|| self.context.first_loads.subscribe());
             let wait = if problem.fatal { jittered(RETRY_BAD_BUNDLE) } else { backoff.next() };
@@ -415,7 +415,7 @@ mod tests {
     async fn the_host_hears_of_a_bundle_that_cannot_be_fetched() {
         struct Listening(watch::Sender<String>);
         impl Host for Listening {
-            fn load_failed(&self, digest: &str) {
+            fn load_failed(&self, digest: &str, _: Option<&str>) {
                 self.0.send_replace(digest.into());
             }
         }

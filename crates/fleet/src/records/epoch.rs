@@ -9,7 +9,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -36,9 +35,18 @@ const BY_NAME: u32 = 1;
 /// The digests of each model's live bundles.
 pub type Bundles = BTreeMap<String, BTreeSet<String>>;
 
-/// By digest, the [serials](tailcut_bundle::answers::KnownAnswers::serial) of the known answers for which a
-/// server's copy has had the same bits. A bundle that is not listed has only 0.
-pub type Serials = BTreeMap<String, RangeInclusive<u32>>;
+/// Names a version's known answers, or that it has none.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct AnswersId(String);
+
+impl AnswersId {
+    pub fn of(sha256: Option<&str>) -> Self {
+        Self(format!("{:.12}", sha256.unwrap_or_default()))
+    }
+}
+
+/// By digest, the known answers for which a server's copy has had the same bits, the latest last.
+pub type Reproduced = BTreeMap<String, Vec<AnswersId>>;
 
 /// By digest, until when a quorum has vouched for each bundle.
 pub(crate) type Vouched = BTreeMap<String, Instant>;
@@ -67,9 +75,12 @@ pub(crate) struct Terms {
     /// By digest, the most of the model's traffic that each live bundle may have, in millionths.
     /// One that an order has withdrawn has 0, so only the frontends that know that can finish with it.
     pub shares: BTreeMap<String, u32>,
-    /// By digest, each live bundle's [`Version::missed_serial`](super::Version::missed_serial).
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    pub missed_serials: BTreeMap<String, u32>,
+    /// Those of each bundle in the `shares`, in their order. Release 0.6 names none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub answers: Vec<AnswersId>,
+    /// The digests of those whose answers [were missed](super::Version::answers_were_missed).
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub missed: BTreeSet<String>,
 }
 
 impl Terms {
@@ -87,8 +98,19 @@ impl Terms {
                 let has_ended = model.closing || model.withdrawn() == Some(name);
                 (model.versions[name].digest.clone(), if has_ended { 0 } else { share })
             });
-        let missed = model.live().filter_map(|it| Some((it.digest.clone(), it.missed_serial?)));
-        Self { number, defaults, shares: shares.collect(), missed_serials: missed.collect() }
+        let shares = BTreeMap::from_iter(shares);
+        let version = |digest: &String| model.versions.values().find(|it| it.digest == *digest);
+        let versions = shares.keys().filter_map(version);
+        let answers = versions.clone().map(|it| AnswersId::of(it.answers.as_deref())).collect();
+        let missed =
+            versions.filter(|it| it.answers_were_missed).map(|it| it.digest.clone()).collect();
+        Self { number, defaults, shares, answers, missed }
+    }
+
+    /// A live bundle's known answers, and whether a server has missed them.
+    pub fn answers_of(&self, digest: &str) -> Option<(&AnswersId, bool)> {
+        let (_, id) = self.shares.keys().zip(&self.answers).find(|it| it.0 == digest)?;
+        Some((id, self.missed.contains(digest)))
     }
 
     pub fn are_like(&self, other: &Self) -> bool {
@@ -140,8 +162,8 @@ pub struct Announcement {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub machine: Option<(ServerId, String)>,
     /// Servers of release 0.6 do not say.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub serials: Option<Serials>,
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub reproduced: Reproduced,
     /// Every store that it has read, since a wipe makes another.
     #[serde(default)]
     pub(crate) stores: BTreeSet<StoreId>,
@@ -171,16 +193,6 @@ pub struct Announcement {
 impl Announcement {
     pub fn has_lease(&self) -> bool {
         self.has_lease
-    }
-
-    pub fn serials_of(&self, bundle: Digest) -> Option<RangeInclusive<u32>> {
-        Some(self.serials.as_ref()?.get(&bundle.to_string()).cloned().unwrap_or(0..=0))
-    }
-
-    /// As in [`Version::missed_serial`](super::Version::missed_serial), or 0.
-    pub fn missed_serial(&self, bundle: Digest) -> u32 {
-        let missed = self.epoch.models.values().flat_map(|it| &it.missed_serials);
-        missed.filter(|it| *it.0 == bundle.to_string()).map(|it| *it.1).max().unwrap_or(0)
     }
 
     pub fn needs_store(&self) -> bool {

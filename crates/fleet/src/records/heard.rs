@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use tailcut_core::Digest;
 
-use super::epoch::{Announcement, Terms};
+use super::epoch::{Announcement, AnswersId, Terms};
 
 /// By model, the latest terms that a server has announced, and when we first heard them.
 #[derive(Default)]
@@ -31,6 +31,23 @@ impl HeardTerms {
     /// The store has the last word on whatever we heard before we read it.
     pub fn forget_settled(&mut self, ours: &Announcement) {
         self.0.retain(|name, (theirs, since)| !ours.has_read(name, Some(theirs), *since));
+    }
+
+    /// For each of our live bundles, its known answers by the latest terms that name them, and whether a
+    /// server has missed those.
+    pub fn latest_answers<'a>(
+        &'a self,
+        ours: &'a Announcement,
+    ) -> impl Iterator<Item = (&'a str, (&'a AnswersId, bool))> {
+        ours.epoch.models.iter().flat_map(|(name, own)| {
+            let is_later =
+                |it: &&Terms| it.number > own.number && !ours.confirmed.declined.contains(name);
+            let later = self.0.get(name).map(|it| &it.0).filter(is_later);
+            own.shares.keys().filter_map(move |digest| {
+                let answers = later.and_then(|it| it.answers_of(digest)).or(own.answers_of(digest));
+                Some((digest.as_str(), answers?))
+            })
+        })
     }
 
     pub fn allow(&self, ours: &Announcement, bundle: Digest) -> bool {

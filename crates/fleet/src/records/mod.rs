@@ -30,7 +30,7 @@ mod transaction;
 pub(crate) use command_memory::{CommandMemory, OrdersLost};
 pub(crate) use contents::Contents;
 pub use counts::{Counts, Period, Tally};
-pub use epoch::{Announcement, Bundles, GRACE, LeaseState, Serials};
+pub use epoch::{Announcement, AnswersId, Bundles, GRACE, LeaseState, Reproduced};
 pub(crate) use epoch::{Confirmed, Epoch, Number, Terms, VOTE_TERM, Vouched};
 pub use fences::{FenceList, Lifts};
 pub use heard::HeardTerms;

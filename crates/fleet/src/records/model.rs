@@ -65,10 +65,9 @@ pub struct Version {
     /// It has no known answers because its `deploy` was told to record none.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub waives_answers: bool,
-    /// The [serial](tailcut_bundle::answers::KnownAnswers::serial) of the last known answers that a server
-    /// has missed. A copy that was loaded for earlier ones may have other scores.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub missed_serial: Option<u32>,
+    /// A server has not heard of its `answers`, so a copy that was loaded for others may serve on.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub answers_were_missed: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

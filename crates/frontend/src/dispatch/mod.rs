@@ -16,6 +16,7 @@ mod placement;
 mod prediction;
 mod preparing;
 mod report;
+mod scores;
 mod shift;
 mod tracer;
 

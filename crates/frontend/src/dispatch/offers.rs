@@ -1,18 +1,18 @@
 //! Keeps from the core what a server offers and this frontend [may not use](Announcement::may_use).
 //!
-//! It also keeps out a copy whose scores new known answers have replaced, once any server offers the new ones.
-//! If none does and a server has missed them, nothing shows that the scores are the same, so it is kept out too.
+//! It also keeps out a copy that may have [other scores](Scores) than its version has now.
 
 use std::collections::{HashMap, HashSet};
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Instant;
 
 use tailcut_core::frontend::Ring;
 use tailcut_core::protocol::{LinkId, Load, ToFrontend, Update};
 use tailcut_core::{Digest, Output};
-use tailcut_fleet::{Announcement, HeardTerms, Partners};
+use tailcut_fleet::{Announcement, AnswersId, HeardTerms, Partners};
 use tokio::sync::watch;
+
+use super::scores::Scores;
 
 type Message = ToFrontend<Output>;
 
@@ -24,8 +24,7 @@ pub struct Offers {
     /// Any link's offer may have changed.
     needs_review: bool,
     links: HashMap<LinkId, Offer>,
-    /// By bundle, the serial that a copy must have reached, unless it is 0.
-    newest: HashMap<Digest, u32>,
+    scores: Scores,
     pub partners: Partners,
     /// The bundles whose servers all decode files.
     pub with_files: watch::Sender<HashSet<Digest>>,
@@ -48,10 +47,9 @@ struct Offer {
 #[derive(PartialEq)]
 struct Permitted {
     bundle: Digest,
-    /// As in [`Announcement::serials_of`].
-    serials: Option<RangeInclusive<u32>>,
-    /// The later [`Announcement::missed_serial`] of the link's two ends.
-    missed: u32,
+    digest: String,
+    /// Servers of release 0.6 do not say.
+    reproduced: Option<Vec<AnswersId>>,
 }
 
 impl Offers {
@@ -87,24 +85,17 @@ impl Offers {
     /// Says whether the link's usable bundles have changed.
     fn review(&mut self, link: LinkId) -> bool {
         if self.links.entry(link).or_default().permit(&self.ours, &self.heard, &self.ring) {
-            self.needs_review |= self.find_newest();
+            self.needs_review |= self.review_scores();
         }
-        self.links.entry(link).or_default().choose(&self.newest)
+        self.links.entry(link).or_default().choose(&self.scores)
     }
 
     /// Says whether that has changed.
-    fn find_newest(&mut self) -> bool {
-        let mut highest = HashMap::<_, (u32, u32, u32)>::new();
-        for copy in self.links.values().flat_map(|it| &it.permitted) {
-            let (start, end) = copy.serials.clone().map_or((0, 0), RangeInclusive::into_inner);
-            let it = highest.entry(copy.bundle).or_default();
-            *it = (it.0.max(start), it.1.max(end), it.2.max(copy.missed));
-        }
-        let needed = |(bundle, (since, reached, missed))| {
-            Some((bundle, if reached < missed { missed } else { since })).filter(|it| it.1 > 0)
-        };
-        let newest = highest.into_iter().filter_map(needed).collect();
-        std::mem::replace(&mut self.newest, newest) != self.newest
+    fn review_scores(&mut self) -> bool {
+        let copies = self.links.values().flat_map(|it| &it.permitted);
+        let copies = copies.filter_map(|it| Some((&*it.digest, it.reproduced.as_deref()?)));
+        let scores = self.scores.follow(self.heard.latest_answers(&self.ours), copies);
+        std::mem::replace(&mut self.scores, scores) != self.scores
     }
 
     pub fn follow(&mut self, ring: Arc<Ring>) {
@@ -133,10 +124,10 @@ impl Offers {
         for offer in self.links.values_mut() {
             offer.permit(&self.ours, &self.heard, &self.ring);
         }
-        self.find_newest();
+        self.review_scores();
         let offers = self.links.iter_mut();
         offers
-            .filter_map(|(link, it)| it.choose(&self.newest).then(|| (*link, it.message())))
+            .filter_map(|(link, it)| it.choose(&self.scores).then(|| (*link, it.message())))
             .collect()
     }
 
@@ -156,7 +147,7 @@ impl Offers {
 
     pub fn forget(&mut self, link: LinkId) {
         self.links.remove(&link);
-        self.needs_review |= self.find_newest();
+        self.needs_review |= self.review_scores();
         self.review_files();
     }
 
@@ -184,20 +175,20 @@ impl Offer {
             }
             usable.retain(|&bundle| ours.may_use(theirs, *since, bundle));
         }
-        let theirs = self.announcement.as_ref().map(|it| &it.0);
-        let permit = |bundle| Permitted {
-            bundle,
-            serials: theirs.and_then(|it| it.serials_of(bundle)),
-            missed: ours.missed_serial(bundle).max(theirs.map_or(0, |it| it.missed_serial(bundle))),
+        let theirs = self.announcement.as_ref().map(|it| &it.0.reproduced);
+        let permit = |bundle: Digest| {
+            let digest = bundle.to_string();
+            let reproduced = theirs.and_then(|it| it.get(&digest).cloned());
+            Permitted { bundle, digest, reproduced }
         };
         let permitted = usable.into_iter().map(permit).collect();
         std::mem::replace(&mut self.permitted, permitted) != self.permitted
     }
 
     /// Says whether the usable bundles have changed.
-    fn choose(&mut self, newest: &HashMap<Digest, u32>) -> bool {
-        let current = self.permitted.iter().filter(|Permitted { bundle, serials, .. }| {
-            serials.as_ref().is_none_or(|it| Some(it.end()) >= newest.get(bundle))
+    fn choose(&mut self, scores: &Scores) -> bool {
+        let current = self.permitted.iter().filter(|Permitted { digest, reproduced, .. }| {
+            reproduced.as_ref().is_none_or(|it| scores.are_given_by(digest, it))
         });
         let usable = current.map(|it| it.bundle).collect();
         std::mem::replace(&mut self.usable, usable) != self.usable
