@@ -7,7 +7,7 @@ from itertools import cycle
 from threading import Event
 
 from clients import INFER, json_request, request
-from fleets import DEMO_BUNDLE, SECOND, TAILCUT, Fleet, wait_until
+from fleets import DEMO_BUNDLE, PATIENCE_S, SECOND, TAILCUT, Fleet, copy_of, wait_until
 from monitoring import get, metric
 from nodes import ANY_PORT
 from secured import Secured
@@ -101,3 +101,22 @@ def test_release_0_5_takes_over_a_paused_canary_and_hands_it_back(nodes, images,
     wait_until(lambda: version(fleet) == "2", "the canary to resume")
     with repeating(lambda: version(fleet)):
         assert "rolled out 1 -> 2" in nodes.run("rollout", "promote").stdout
+
+
+def test_a_canary_is_held_if_the_fleet_misses_too_much_to_tell_and_can_be_promoted(
+    nodes, images, tmp_path
+):
+    """Both versions fail on trousers, so no pause speaks against it."""
+    failing = failing_on_trousers(tmp_path / "failing")
+    for bundle in [failing, copy_of(failing, tmp_path / "4", version="4")]:
+        nodes.run("deploy", bundle)
+    nodes.server().ready()
+    fleet, bodies = nodes.frontend(), [json_request(it) for it in (images[:40], images[:1])]
+    assert [request(fleet, INFER, it)[0] == 200 for it in bodies] == [False, True]
+    with repeating(lambda: [request(fleet, INFER, it) for it in bodies]):
+        start = nodes.start("rollout", "start", "4", "--canary=1", "--hold-s=1")
+        # It has a minute to show that it is harmless, and its pauses do not count.
+        assert start.process.wait(10 * PATIENCE_S), start.log.read_text()
+        assert "version 4 stays a canary" in start.log.read_text()
+        assert "as nothing showed it to be harmless" in nodes.run("status").stdout
+        assert "rolled out 3 -> 4" in nodes.run("rollout", "promote", "--force").stdout

@@ -386,6 +386,14 @@ async fn give(order: &Order, store: &dyn Store) -> Result<String> {
     }
     ensure!(is_under_way || current == goal, "{why}\nversion {current} is still serving");
     ensure!(
+        !(is_under_way && rollout.as_ref().is_some_and(|it| it.is_held() && it.pauses.is_unproven)),
+        "version {goal} stays a canary, since too much went wrong while it ran to tell that it is \
+         harmless: {}\n\
+         hint: if the trouble is not its doing, run `tailcut rollout promote --model {name}`; or run \
+         this again once the fleet is calm, or `tailcut rollout rollback --model {name}`",
+        status.trial.summary().unwrap_or_default()
+    );
+    ensure!(
         !(is_under_way && order.must_finish() && rollout.as_ref().is_some_and(Rollout::is_held)),
         "the rollout is held by another order, and version {current} is still serving\n\
          hint: see `tailcut status`; `tailcut rollout promote` goes on to version {goal}"

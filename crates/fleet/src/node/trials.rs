@@ -2,12 +2,13 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use crate::records::{Counts, Model, Phase, Plan, Rollout, Stage};
 use crate::rollout::Trial;
 
-/// A trial's counts are reported at each of this many reviews, and then at one in this many. A
-/// canary can be held for days, and each report is a revision that etcd has to keep.
+/// A trial's counts are reported at each of this many reviews, and then at one in this many until
+/// its hold ends. A canary can be held for days, and each report is a revision that etcd has to keep.
 const YOUNG: u32 = 30;
 /// A driver waits a minute at most for the canary's last requests. There is a review each second.
 const TIME_TO_JUDGE_S: u64 = 90;
@@ -89,6 +90,7 @@ impl Trials {
             let was_overdue = running.is_overdue();
             let Running { rollout, group_size, trial, reviews, counts: reported, stopped, .. } =
                 running;
+            trial.tick();
             let counts = trial.counts();
             if !*stopped && !rollout.plan.keep_if_worse && counts.is_worse_alone(*group_size) {
                 let why = counts.summary().unwrap_or_default();
@@ -107,7 +109,9 @@ impl Trials {
             let is_news =
                 rollout.stage() == Stage::Watching && troubles(&counts) != troubles(reported);
             *reviews += 1;
-            if *stopped || is_news || *reviews <= YOUNG || reviews.is_multiple_of(YOUNG) {
+            let ran = rollout.pauses.ran(Duration::from_secs((*reviews).into()));
+            let is_due = rollout.plan.hold_s.is_some_and(|it| ran.as_secs() >= it);
+            if *stopped || is_news || is_due || *reviews <= YOUNG || reviews.is_multiple_of(YOUNG) {
                 *reported = counts;
             }
             if running.is_overdue() && !was_overdue {

@@ -33,6 +33,12 @@ pub struct Counts {
     /// Requests that named no version, by the version that they were given, outside pauses.
     pub old: Tally,
     pub new: Tally,
+    /// Those of `new` that began in earlier [rounds](super::Pauses::round).
+    #[serde(skip_serializing_if = "is_default")]
+    pub earlier: Tally,
+    /// A request that names no version has come in the last few seconds.
+    #[serde(skip_serializing_if = "is_default")]
+    pub has_traffic: bool,
     /// Requests that were given the new version and have not ended yet.
     pub open: u64,
     /// Rows that the old version answered exactly, and that were then sent to the new one.
@@ -90,6 +96,13 @@ impl Counts {
             Stage::Draining => &mut self.draining,
             Stage::Paused => &mut self.paused,
         }
+    }
+
+    /// The canary's part of the `running` period, and the old version's.
+    pub(crate) fn of_this_round(&self) -> (Tally, Tally) {
+        let canary = self.new.minus(self.earlier);
+        let Period { all, missed, .. } = self.running;
+        (canary, Tally { all, missed, harmful: 0 }.minus(canary))
     }
 
     /// Whether the new version does worse than the old one beside it, beyond doubt.
@@ -173,6 +186,8 @@ impl Sum for Counts {
         all.fold(Self::default(), |sum, next| Self {
             old: sum.old.plus(next.old),
             new: sum.new.plus(next.new),
+            earlier: sum.earlier.plus(next.earlier),
+            has_traffic: sum.has_traffic || next.has_traffic,
             open: sum.open + next.open,
             mirrored: sum.mirrored.plus(next.mirrored),
             agreed: sum.agreed + next.agreed,
@@ -201,7 +216,15 @@ impl Tally {
         *self = self.plus(Self { all: 1, missed: refusal.is_some().into(), harmful });
     }
 
-    fn plus(self, other: Self) -> Self {
+    fn minus(self, other: Self) -> Self {
+        Self {
+            all: self.all.saturating_sub(other.all),
+            missed: self.missed.saturating_sub(other.missed),
+            harmful: self.harmful.saturating_sub(other.harmful),
+        }
+    }
+
+    pub(crate) fn plus(self, other: Self) -> Self {
         let (missed, harmful) = (self.missed + other.missed, self.harmful + other.harmful);
         Self { all: self.all + other.all, missed, harmful }
     }

@@ -21,6 +21,10 @@ pub struct Pauses {
     pub cleared: u32,
     /// The seconds of its [hold](super::Plan::hold_s) that it had run before this stage.
     pub ran_s: u64,
+    /// It has earned its promotion, unless the nodes' latest counts say otherwise.
+    pub is_closing: bool,
+    /// It is held only because nothing showed it to be harmless.
+    pub is_unproven: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

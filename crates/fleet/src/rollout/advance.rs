@@ -6,10 +6,11 @@ use std::time::Duration;
 
 use serde::Serialize;
 
+use super::evidence::Evidence;
 use super::judge::{Decision, Judge};
 use super::orders::ON_REQUEST;
 use crate::records::{
-    Counts, Defaults, Findings, Kind, Model, Outcome, Phase, Plan, Report, Rollout,
+    Counts, Defaults, Findings, Kind, Model, Outcome, Pauses, Phase, Plan, Report, Rollout,
 };
 
 /// How long a step waits for the last few nodes. It is longer than a lease, so the dead have gone
@@ -138,16 +139,26 @@ pub fn advance(model: &Model, fleet: &[Report], waited: Duration) -> Option<Mode
         && !fleet.iter().any(|node| !node.is_server() && is_on_its_way(node));
     let switched = frontends.all() || impatient || are_rest_lost || were_rest_lost;
     let held_for = rollout.plan.hold_s.map_or(Duration::MAX, Duration::from_secs);
-    let due = if rollout.phase == Phase::Canary { held_for } else { Duration::ZERO };
+    let is_holding = rollout.phase == Phase::Canary && !rollout.pauses.is_closing;
+    let due = if is_holding { held_for } else { Duration::ZERO };
     let timed_out = waited.saturating_sub(due) > Duration::from_secs(rollout.plan.load_timeout_s);
     let ran = rollout.pauses.ran(waited);
-    let is_due = held_for.is_zero() || ran >= held_for && !has_answered_none;
+    let is_due =
+        held_for.is_zero() || rollout.pauses.is_closing || ran >= held_for && !has_answered_none;
     let has_given_up = rollout.is_held() && waited.as_secs() >= rollout.plan.load_timeout_s;
     let (is_fleet_ready, jitter) = (loaded || has_given_up, jitter(rollout));
     let judge =
         Some(Judge { pauses: rollout.pauses, counts, waited, is_due, is_fleet_ready, jitter })
             .filter(|_| rollout.is_judged());
     let may_go_on = is_tried && is_due && judge.as_ref().is_none_or(Judge::is_content);
+    // A hold of 0 is an operator's word.
+    let evidence =
+        match rollout.is_judged() && rollout.plan.canary_share > 0.0 && !held_for.is_zero() {
+            true => Evidence::of(&counts, rollout.pauses, ran.saturating_sub(held_for), waited),
+            false => Evidence::Enough,
+        };
+    let is_earned = may_go_on && evidence == Evidence::Enough;
+    let pauses = Pauses { ran_s: ran.as_secs(), ..rollout.pauses };
 
     let store = |rollout| Some(Model { rollout: Some(rollout), ..model.clone() });
     let enter = |phase| store(Rollout { phase, ..rollout.clone() });
@@ -169,13 +180,17 @@ pub fn advance(model: &Model, fleet: &[Report], waited: Duration) -> Option<Mode
                 store(Rollout { phase: Phase::Canary, witnesses, ..rollout.clone() })
             } else if has_new_witnesses(model, fleet) {
                 store(Rollout { witnesses: witnesses(model, fleet), ..rollout.clone() })
-            } else if may_go_on && held_for.is_zero() {
+            } else if is_earned && (held_for.is_zero() || pauses.is_closing) {
                 enter(Phase::Promoting).filter(|_| is_settled)
             } else if !is_due && ran.saturating_sub(held_for) >= TIME_TO_ANSWER {
                 enter(Phase::RollingBack { reason: counts.summary()? })
-            } else if may_go_on {
+            } else if is_earned {
                 // This is a new epoch, to which every frontend answers with its latest counts.
-                store(Rollout { plan: Plan { hold_s: Some(0), ..rollout.plan }, ..rollout.clone() })
+                store(Rollout { pauses: Pauses { is_closing: true, ..pauses }, ..rollout.clone() })
+            } else if may_go_on && evidence == Evidence::Lacking {
+                let plan = Plan { hold_s: None, ..rollout.plan };
+                let pauses = Pauses { is_closing: false, is_unproven: true, ..pauses };
+                store(Rollout { plan, pauses, ..rollout.clone() })
             } else if timed_out && !is_tried {
                 enter(Phase::RollingBack { reason: COUNTS_LOST.into() })
             } else {
@@ -247,11 +262,12 @@ pub(super) fn is_barely_tried(model: &Model, fleet: &[Report]) -> bool {
 
 /// Whether frontends have come that may yet be the only ones to try the canary.
 fn has_new_witnesses(model: &Model, fleet: &[Report]) -> bool {
-    let Some(Rollout { phase: Phase::Canary, plan, witnesses, .. }) = &model.rollout else {
+    let Some(Rollout { phase: Phase::Canary, plan, witnesses, pauses, .. }) = &model.rollout else {
         return false;
     };
     let present = BTreeSet::from_iter(present(model, fleet));
     plan.hold_s != Some(0)
+        && !pauses.is_closing
         && present.len().min(MOST_WITNESSES) > witnesses.len()
         && present.is_superset(witnesses)
         && is_barely_tried(model, fleet)

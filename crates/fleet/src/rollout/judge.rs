@@ -258,8 +258,17 @@ impl Judge {
         let is_cleared = suspicion.is_none() && !self.is_content();
         let (round, cleared) = (round.wrapping_add(1), cleared + u32::from(is_cleared));
         let (loses_backends, ran_s) = (self.counts.paused.lost_backends > 0, self.ran().as_secs());
-        let was_due = self.is_due;
-        Decision::Store(Pauses { stage, round, suspicion, loses_backends, was_due, cleared, ran_s })
+        Decision::Store(Pauses {
+            stage,
+            round,
+            suspicion,
+            loses_backends,
+            was_due: self.is_due,
+            cleared,
+            ran_s,
+            is_closing: false,
+            is_unproven: self.pauses.is_unproven,
+        })
     }
 
     fn ran(&self) -> Duration {

@@ -9,10 +9,12 @@
 //! `advance` what follows from the nodes' reports. Both are pure, and their results are stored by
 //! compare-and-swap, so whatever runs them can be killed at any point or run twice. Each node counts how
 //! a canary fares in a [`Trial`], and `judge` decides from the sum when to pause it or roll it back.
+//! It is promoted only on `evidence`.
 
 mod advance;
 mod cut_off;
 mod driver;
+mod evidence;
 mod judge;
 mod orders;
 #[cfg(test)]

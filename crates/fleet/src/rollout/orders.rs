@@ -34,7 +34,8 @@ impl Rollout {
             return Ok(());
         }
         if std::mem::replace(&mut self.plan, plan) != plan {
-            (self.pauses.ran_s, self.pauses.was_due) = (0, false);
+            let (ran_s, was_due, is_closing, is_unproven) = Default::default();
+            self.pauses = Pauses { ran_s, was_due, is_closing, is_unproven, ..self.pauses };
         }
         Ok(())
     }
@@ -127,8 +128,9 @@ impl Model {
     /// Sets the canary's share, and holds it there until the next order.
     pub fn canary(mut self, share: f64) -> Result<Self> {
         match &mut self.rollout {
-            Some(Rollout { phase: Phase::Loading | Phase::Canary, plan, .. }) => {
+            Some(Rollout { phase: Phase::Loading | Phase::Canary, plan, pauses, .. }) => {
                 (plan.canary_share, plan.mirror_share, plan.hold_s) = (share, 0.0, None);
+                (pauses.is_closing, pauses.is_unproven) = (false, false);
             }
             _ => bail!(
                 "`{}` has no rollout that is loading or in canary\n\

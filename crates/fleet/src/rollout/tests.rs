@@ -403,12 +403,13 @@ fn a_canary_that_has_missed_most_requests_is_promoted_only_if_a_pause_has_excuse
     for missed in [[427, 445], [445, 445]] {
         assert!(goes(next(&closing(), missed, NOW)));
     }
-    let shared = next(&closing(), [300, 300], NOW).unwrap();
-    assert_eq!(shared.phase, Phase::Promoting, "the trouble is not its own");
+    let shared = |model: Model| next(&model, [300, 300], NOW).unwrap();
+    assert!(shared(closing()).is_held(), "the trouble need not be its own");
+    assert_eq!(shared(closing().promote().unwrap()).phase, Phase::Promoting);
 
     let mut excused = stored(advance(&started(), &fleet(&started()), NOW).unwrap());
     excused.rollout.as_mut().unwrap().pauses.cleared = 1;
-    assert_eq!(next(&excused, [427, 440], HOLD).unwrap().plan.hold_s, Some(0));
+    assert!(next(&excused, [427, 440], HOLD).unwrap().is_held());
     assert_eq!(next(&excused, [445, 445], PATIENCE), None, "it may yet answer");
     assert!(goes(next(&excused, [445, 445], AGES)));
     assert_eq!(next(&excused.promote().unwrap(), [445, 445], NOW).unwrap().phase, Phase::Promoting);

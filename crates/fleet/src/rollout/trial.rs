@@ -13,6 +13,8 @@ use crate::records::{Counts, Period, Stage};
 const ALARM_AT: Range<f64> = 18.0..26.0;
 /// After so many answers in a row, a paused canary's jobs have left the servers.
 const ANSWERS_FOR_CALM: u64 = 16;
+/// With no request for so long, the traffic has stopped.
+const IDLE_AFTER_S: u32 = 5;
 
 /// It lasts until the canary's share changes.
 #[derive(Debug, Default)]
@@ -27,6 +29,8 @@ struct State {
     excess: f64,
     alarm_at: f64,
     answers_in_a_row: u64,
+    /// For how much longer it [has traffic](Counts::has_traffic), if no request comes.
+    busy_for_s: u32,
     quickest_old_answer: Option<Duration>,
     quickest_named_answer: Option<Duration>,
     /// The most time that any of the canary's misses had.
@@ -61,9 +65,16 @@ impl Trial {
         let state = &mut *self.0.lock().unwrap();
         if state.step.replace((stage, round)).is_none_or(|(_, before)| before != round) {
             let Counts { old, new, open, mirrored, agreed, .. } = state.counts;
-            state.counts = Counts { old, new, open, mirrored, agreed, ..Counts::default() };
+            state.counts =
+                Counts { old, new, earlier: new, open, mirrored, agreed, ..Counts::default() };
             (state.excess, state.alarm_at) = (0.0, rand::random_range(ALARM_AT));
         }
+    }
+
+    /// Call it once a second.
+    pub fn tick(&self) {
+        let busy_for_s = &mut self.0.lock().unwrap().busy_for_s;
+        *busy_for_s = busy_for_s.saturating_sub(1);
     }
 
     /// Whether the new version is to get only the requests that name it.
@@ -98,10 +109,14 @@ impl Trial {
             }
             Ending::Void => return,
         };
+        state.busy_for_s = IDLE_AFTER_S;
         if !stage.is_pause() {
             if is_canary { &mut state.counts.new } else { &mut state.counts.old }.count(refusal);
         }
         if round != state.round() {
+            if is_canary {
+                state.counts.earlier.count(refusal);
+            }
             return;
         }
         let (period, missed) = (state.counts.period(stage), u64::from(refusal.is_some()));
@@ -138,8 +153,10 @@ impl Trial {
     }
 
     pub fn counts(&self) -> Counts {
-        let State { counts, longest_miss, quickest_named_answer, .. } = *self.0.lock().unwrap();
+        let State { counts, longest_miss, quickest_named_answer, busy_for_s, .. } =
+            *self.0.lock().unwrap();
         Counts {
+            has_traffic: busy_for_s > 0 || counts.open > 0,
             is_too_slow: longest_miss.is_some() && longest_miss < quickest_named_answer,
             ..counts
         }

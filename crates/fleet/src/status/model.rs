@@ -58,10 +58,13 @@ impl ModelStatus {
             (Phase::Canary, None) if plan.mirror_share > 0.0 => {
                 format!("mirroring {mirrored}% until `rollout canary` or `rollout promote`")
             }
-            (Phase::Canary, Some(0)) => {
+            (Phase::Canary, Some(seconds)) if seconds == 0 || rollout.pauses.is_closing => {
                 format!("canary at {percent}% until the nodes' last counts are in")
             }
             (Phase::Canary, Some(seconds)) => format!("canary at {percent}% for {seconds} s"),
+            (Phase::Canary, None) if rollout.pauses.is_unproven => format!(
+                "canary at {percent}% until `rollout promote`, as nothing showed it to be harmless"
+            ),
             (Phase::Canary, None) => format!("canary at {percent}% until `rollout promote`"),
             (Phase::Promoting, _) => "promoting".to_owned(),
             (Phase::RollingBack { .. }, _) => "rolling back".to_owned(),

@@ -1,6 +1,6 @@
 //! How often a canary gets the wrong verdict. The real counting and judging run on simulated fleets.
 //!
-//! `cargo test --test fleet print_the_rates -- --ignored --nocapture` prints the table of journal 3200.
+//! `cargo test --test fleet print_the_rates -- --ignored --nocapture` prints the table of journal 7200.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,7 +8,7 @@ use std::time::Duration;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tailcut_core::frontend::Refusal;
-use tailcut_fleet::rollout::{Ending, Phase, Plan, Trial, advance};
+use tailcut_fleet::rollout::{Ending, Phase, Plan, Rollout, Trial, advance};
 use tailcut_fleet::{Member, Model, Report, Version};
 
 const TICK_S: f64 = 0.05;
@@ -124,8 +124,15 @@ fn world(fleet: Fleet, canary: Canary, seed: u64) -> World {
     World { fleet, canary, random, is_in_burst: false, starved_s: 0.0, down_s: 0.0 }
 }
 
-/// Returns whether it is rolled back, and after how many seconds the verdict comes.
-fn roll_out(mut world: World, canary_share: f64, hold_s: u64) -> (bool, f64) {
+#[derive(Clone, Copy, PartialEq)]
+enum Verdict {
+    Promoted,
+    Held,
+    RolledBack,
+}
+
+/// Also returns after how many seconds the verdict comes.
+fn roll_out(mut world: World, canary_share: f64, hold_s: u64) -> (Verdict, f64) {
     let version = |name: &str| {
         let group_size = GROUP_SIZE as usize;
         Version { digest: name.into(), group_size, ..Version::default() }
@@ -142,6 +149,9 @@ fn roll_out(mut world: World, canary_share: f64, hold_s: u64) -> (bool, f64) {
     let trials = Vec::from_iter(reports.iter().map(|_| Trial::default()));
     let (mut stepped_at, mut turn) = (0, world.random.random::<f64>());
     for tick in 0.. {
+        if tick % TICKS_PER_REPORT == 0 {
+            trials.iter().for_each(Trial::tick);
+        }
         if tick == stepped_at || tick % TICKS_PER_REPORT == 0 {
             let rollout = model.rollout.as_ref().unwrap();
             for (report, trial) in reports.iter_mut().zip(&trials) {
@@ -174,27 +184,55 @@ fn roll_out(mut world: World, canary_share: f64, hold_s: u64) -> (bool, f64) {
             && let Some(next) = advance(&model, &reports, waited)
         {
             (model, stepped_at) = (Model { epoch: next.epoch + 1, ..next }, tick + 1);
-            if model.rollout.as_ref().unwrap().phase != Phase::Canary {
-                return (model.is_rolling_back(), f64::from(tick) * TICK_S);
-            }
+            let verdict = match model.rollout.as_ref().unwrap() {
+                Rollout { phase: Phase::Promoting, .. } => Verdict::Promoted,
+                Rollout { phase: Phase::RollingBack { .. }, .. } => Verdict::RolledBack,
+                rollout if rollout.is_held() => Verdict::Held,
+                _ => continue,
+            };
+            return (verdict, f64::from(tick) * TICK_S);
         }
     }
     unreachable!("every rollout ends")
 }
 
-/// The share of wrong verdicts, and the mean time to any.
-fn rate(runs: u32, canary: Canary, verdict: impl Fn(u64) -> (bool, f64)) -> (f64, f64) {
-    let verdicts = Vec::from_iter((0..runs.into()).map(verdict));
-    let wrong = verdicts.iter().filter(|it| it.0 == (canary == Canary::Sound)).count();
-    (wrong as f64 / f64::from(runs), verdicts.iter().map(|it| it.1).sum::<f64>() / f64::from(runs))
+/// The share of each verdict, and the mean time to any.
+struct Rates {
+    promoted: f64,
+    held: f64,
+    rolled_back: f64,
+    took_s: f64,
+}
+
+fn rates(runs: u32, fleet: Fleet, canary: Canary, share: f64, hold_s: u64) -> Rates {
+    let run = |seed| roll_out(world(fleet, canary, seed), share, hold_s);
+    let (verdicts, runs) = (Vec::from_iter((0..runs.into()).map(run)), f64::from(runs));
+    let [promoted, held, rolled_back] = [Verdict::Promoted, Verdict::Held, Verdict::RolledBack]
+        .map(|verdict| verdicts.iter().filter(|it| it.0 == verdict).count() as f64 / runs);
+    Rates {
+        promoted,
+        held,
+        rolled_back,
+        took_s: verdicts.iter().map(|it| it.1).sum::<f64>() / runs,
+    }
 }
 
 #[test]
 fn a_sound_canary_is_seldom_rolled_back_whatever_befalls_its_fleet() {
     for (name, fleet) in FLEETS {
-        let (wrong, _) =
-            rate(100, Canary::Sound, |it| roll_out(world(fleet, Canary::Sound, it), 1.0, 10));
-        assert!(wrong < 0.08, "{name}: {wrong}");
+        let Rates { rolled_back, .. } = rates(100, fleet, Canary::Sound, 1.0, 10);
+        assert!(rolled_back < 0.08, "{name}: {rolled_back}");
+    }
+}
+
+#[test]
+fn a_sound_canary_is_promoted_by_itself_once_its_fleet_is_calm() {
+    for fleet in [QUIET, Fleet { outage_s: 17.0, ..QUIET }, Fleet { requests_per_s: 4.0, ..QUIET }]
+    {
+        for share in [0.1, 1.0] {
+            let Rates { promoted, .. } = rates(100, fleet, Canary::Sound, share, 10);
+            assert!(promoted > 0.97, "{share}: {promoted}");
+        }
     }
 }
 
@@ -202,8 +240,8 @@ fn a_sound_canary_is_seldom_rolled_back_whatever_befalls_its_fleet() {
 fn a_canary_that_harms_both_versions_is_rolled_back_at_any_share() {
     for canary in [Canary::Starves(0.9), Canary::Crashes(0.04)] {
         for share in [0.1, 0.5, 1.0] {
-            let (wrong, _) = rate(100, canary, |it| roll_out(world(QUIET, canary, it), share, 10));
-            assert!(wrong < 0.02, "{share}: {wrong}");
+            let Rates { rolled_back, .. } = rates(100, QUIET, canary, share, 10);
+            assert!(rolled_back > 0.98, "{share}: {rolled_back}");
         }
     }
 }
@@ -211,11 +249,31 @@ fn a_canary_that_harms_both_versions_is_rolled_back_at_any_share() {
 #[test]
 fn a_canary_that_fails_now_and_then_goes_though_traffic_is_light_and_an_outage_came_first() {
     for outage_s in [0.0, 17.0] {
-        let (fleet, canary) =
-            (Fleet { requests_per_s: 80.0, outage_s, ..QUIET }, Canary::Misses(0.2));
-        let (wrong, took_s) = rate(100, canary, |it| roll_out(world(fleet, canary, it), 1.0, 10));
-        assert!(wrong < 0.15 && took_s < 70.0, "{outage_s}: {wrong}, {took_s}");
+        let fleet = Fleet { requests_per_s: 80.0, outage_s, ..QUIET };
+        let Rates { rolled_back, took_s, .. } = rates(100, fleet, Canary::Misses(0.2), 1.0, 10);
+        assert!(rolled_back > 0.85 && took_s < 70.0, "{outage_s}: {rolled_back}, {took_s}");
     }
+}
+
+#[test]
+fn no_trouble_in_the_fleet_gets_a_canary_promoted_that_misses_or_starves() {
+    let harmful =
+        CANARIES.iter().filter(|it| matches!(it.1, Canary::Misses(_) | Canary::Starves(_)));
+    for (harm, canary) in harmful {
+        for (name, fleet) in FLEETS.iter().filter(|it| it.0 != "idle") {
+            for share in [0.1, 1.0] {
+                let Rates { promoted, .. } = rates(25, *fleet, *canary, share, 10);
+                assert!(promoted < 0.1, "{harm}, {name}, {share}: {promoted}");
+            }
+        }
+    }
+}
+
+#[test]
+fn light_traffic_seldom_gets_a_canary_promoted_that_always_fails() {
+    let fleet = Fleet { requests_per_s: 4.0, ..QUIET };
+    let Rates { promoted, .. } = rates(200, fleet, Canary::Misses(1.0), 0.1, 10);
+    assert!(promoted < 0.1, "{promoted}");
 }
 
 #[test]
@@ -225,13 +283,14 @@ fn print_the_rates() {
         [(0.1, 10, 1000, 7), (1.0, 10, 1000, 7), (0.5, 3600, 100, 1)]
     {
         let canaries = &CANARIES[..canaries];
-        println!("\nShare {share}, {hold_s} s, {runs} runs each");
+        println!("\nShare {share}, {hold_s} s, {runs} runs each: % wrong, % held, and the time");
         println!("| | {} |", Vec::from_iter(canaries.iter().map(|it| it.0)).join(" | "));
         let row = |(name, fleet): (&str, Fleet)| {
             let cells = canaries.iter().map(|&(_, canary)| {
-                let (wrong, took_s) =
-                    rate(runs, canary, |it| roll_out(world(fleet, canary, it), share, hold_s));
-                format!("{:.1}, {took_s:.0} s", 100.0 * wrong)
+                let Rates { promoted, held, rolled_back, took_s } =
+                    rates(runs, fleet, canary, share, hold_s);
+                let wrong = if canary == Canary::Sound { rolled_back } else { promoted };
+                format!("{:.1}, {:.0}, {took_s:.0} s", 100.0 * wrong, 100.0 * held)
             });
             format!("| {name} | {} |", Vec::from_iter(cells).join(" | "))
         };
