@@ -6,13 +6,15 @@ use std::time::Duration;
 use anyhow::{Result, anyhow, ensure};
 use tokio::time::sleep;
 
-use crate::records::{CommandMemory, Contents, Ledger, LedgerError, Reconciled, Reconciler};
+use crate::records::{CommandMemory, Contents, Ledger, LedgerError, Reconciled, Reconciler, Report};
 use crate::store::{Store, StoreArgs};
 
 /// How long a withdrawal waits to read the ledger, which is all that it needs of the bundle store before it acts.
 const URGENT_PATIENCE: Duration = Duration::from_secs(2);
 /// How long it waits afterwards, before it says that it is not yet durable.
 const TIME_TO_RECORD: Duration = Duration::from_secs(10);
+/// For the nodes to read an etcd that has just come back, and to report on its key.
+const TIME_TO_OBJECT: Duration = Duration::from_secs(5);
 const RECORD_AGAIN_AFTER: Duration = Duration::from_secs(2);
 
 /// What a command does while the bundle store is down.
@@ -80,6 +82,7 @@ pub async fn run<T>(
     let overruled = match catch_up(&reconciler).await {
         Err(error) if !(is_withdrawal && error.is::<LedgerError>()) => return Err(refusal(error)),
         Err(error) if !LedgerError::is_outage(&error) => {
+            refuse_a_replaced_token(store, &reconciler).await?;
             reconciler.overruled_models().await.unwrap_or_default()
         }
         _ => BTreeSet::new(),
@@ -122,6 +125,20 @@ pub async fn run<T>(
                 Err(_) => result,
             }
         }
+    }
+}
+
+/// For a withdrawal, which a writer of the bundle store must not be able to hold up. So running nodes
+/// must bear the ledger out.
+async fn refuse_a_replaced_token(store: &dyn Store, reconciler: &Reconciler<'_>) -> Result<()> {
+    match reconciler.check_ledgers_token().await {
+        Err(error) if matches!(error.downcast_ref(), Some(LedgerError::ReplacedToken(_))) => {
+            sleep(TIME_TO_OBJECT).await;
+            let nodes = Report::list(store).await?;
+            ensure!(!nodes.is_empty() && !nodes.iter().any(|it| it.refuses_key), error);
+            Ok(())
+        }
+        _ => Ok(()),
     }
 }
 

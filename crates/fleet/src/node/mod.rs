@@ -23,6 +23,7 @@ mod roster;
 mod suspects;
 mod sync;
 mod trials;
+mod trust;
 mod view;
 mod votes;
 

@@ -11,6 +11,7 @@ use tokio::sync::watch;
 use tokio::time::sleep;
 
 use super::context::Context;
+use super::trust::{FollowedSteps, ReplacedKeys};
 use super::view::Recovery;
 use crate::backoff::Backoff;
 use crate::records::{Contents, Kind, Ledger, Order, Reconciler, Recorded, StoreId, StoreKey};
@@ -48,6 +49,10 @@ pub struct Orders {
     fetch: Fetch,
     recorded: Recorded,
     lost: BTreeSet<String>,
+    keys: ReplacedKeys,
+    /// On which the store's key was last read.
+    keys_connection: Connection,
+    steps: FollowedSteps,
 }
 
 /// The store as a node must take it.
@@ -80,6 +85,13 @@ impl Orders {
         std::mem::replace(&mut self.connection, now) != now
     }
 
+    /// Whether etcd takes an admin token again that was replaced. Nothing that it holds is then an order.
+    pub fn has_replaced_key(&mut self, snapshot: &Snapshot) -> bool {
+        let Some(key) = StoreKey::parse(snapshot.metadata.get(StoreKey::KEY)) else { return false };
+        let before = std::mem::replace(&mut self.keys_connection, self.connection);
+        snapshot.election.is_some() && self.keys.is_back(&key, before != self.connection)
+    }
+
     /// `None` until the ledger has been read, if that matters. It does to a node that `has_no_model` yet.
     pub fn correct(
         &mut self,
@@ -87,7 +99,7 @@ impl Orders {
         snapshot: &Snapshot,
         has_no_model: bool,
     ) -> Option<Corrected> {
-        let mut contents = Contents::of(snapshot);
+        let mut contents = Contents::of(&self.steps.keep_to(snapshot));
         let home = contents.key.clone().zip(contents.ledger_location().map(str::to_owned));
         let Some((key, location)) = home.filter(|_| contents.election.is_some()) else {
             let remembered = Vec::from_iter(self.remembered.values().cloned());

@@ -1,6 +1,7 @@
 //! Keeps a node's view in step with the store and with its peers, and announces it to them.
 
 use std::collections::VecDeque;
+use std::mem::replace;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,9 +12,10 @@ use super::context::{Context, publish};
 use super::orders::{Corrected, Orders};
 use super::pushes::Pushes;
 use super::view::Pushed;
-use crate::records::{Announcement, Bundles, Epoch, GRACE, Kind, LeaseEnd};
+use crate::records::{Announcement, Bundles, Epoch, GRACE, Kind, LeaseEnd, Report};
 use crate::server_link::TIME_TO_CONTRADICT;
 use crate::session::{Partners, Registered, Replica};
+use crate::status::warnings::REPLACED_TOKEN;
 
 /// How long a member of the store may be silent once a server has told of news. Another must have
 /// answered within the [`GRACE`].
@@ -39,6 +41,15 @@ pub async fn follow_store(
         next.asked_at = Some(asked_at);
         let pushed = std::mem::take(&mut next.pushed);
         if is_new {
+            let is_replaced = orders.has_replaced_key(&replica.snapshot);
+            let tell = |it: &mut Report| replace(&mut it.refuses_key, is_replaced) != is_replaced;
+            if context.report.send_if_modified(tell) && is_replaced {
+                tracing::error!("{REPLACED_TOKEN}");
+            }
+            if is_replaced {
+                replica.wait().await;
+                continue;
+            }
             let corrected = orders.correct(session, &replica.snapshot, next.models.is_empty());
             let Some(Corrected { contents, unrecorded, recovery }) = corrected else {
                 replica.wait().await;
@@ -66,7 +77,7 @@ pub async fn follow_store(
             next.pushed = pushed;
         }
         view.send_if_modified(|view| {
-            let old = std::mem::replace(view, next);
+            let old = replace(view, next);
             std::mem::take(&mut is_new) || old.pushed != view.pushed
         });
         context.has_read.notify_one();
@@ -136,7 +147,7 @@ pub async fn announce(context: Arc<Context>, mut announced: Announcement) {
     loop {
         let (now, epoch) = (Instant::now(), applied.borrow_and_update().epoch.clone());
         if epoch != latest {
-            let is_first = std::mem::replace(&mut latest, epoch.clone()) == Epoch::default();
+            let is_first = replace(&mut latest, epoch.clone()) == Epoch::default();
             waiting.push_back((if is_first { now } else { now + delay }, epoch));
         }
         let Registered { until, round, partners, quorums, .. } =

@@ -36,6 +36,9 @@ pub enum LedgerError {
     /// It is damaged, is another etcd's, or holds orders that we cannot verify.
     #[error("{0}")]
     Untrusted(String),
+    /// It was written after etcd's key and signed with another, and our token is that of etcd's key.
+    #[error("{0}")]
+    ReplacedToken(String),
 }
 
 impl LedgerError {

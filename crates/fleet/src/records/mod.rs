@@ -24,6 +24,7 @@ mod reconcile;
 mod report;
 mod settings;
 pub mod shared;
+mod step;
 mod store_key;
 mod transaction;
 
@@ -47,5 +48,6 @@ pub(crate) use reconcile::{Reconciled, Reconciler};
 pub use report::{Findings, ModelSummary, Problem, Report, Withdrawn};
 pub use settings::{Defaults, Placement, Settings};
 pub(crate) use shared::{Part, Parts};
+pub(crate) use step::{Stored, StoredModels};
 pub use store_key::{StoreId, StoreKey};
 pub(crate) use transaction::Transaction;

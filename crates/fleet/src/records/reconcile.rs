@@ -13,6 +13,7 @@ use super::contents::{Contents, LedgerKey};
 use super::ledger::{Ledger, LedgerError, Recorded};
 use super::metadata::Metadata;
 use super::order::Order;
+use super::step::Step;
 use super::store_key::{StoreId, StoreKey};
 use crate::files::create_dir_durably;
 use crate::store::{Entry, Section, Snapshot, Store};
@@ -67,6 +68,10 @@ impl<'a> Reconciler<'a> {
     }
 
     pub async fn run(&self) -> Result<Reconciled> {
+        if self.store.admin_token().is_some() && self.records {
+            // A frontend's token may have been replaced, and the steps count where they are.
+            let _ = Step::adopt_all(self.store).await;
+        }
         let mut recovered = BTreeSet::new();
         loop {
             let Some((first, mut ledger)) = self.find_ledger().await? else {
@@ -176,6 +181,17 @@ impl<'a> Reconciler<'a> {
         Ok(now.lost.values().next().cloned().or_else(|| now.next_restored(recorded.orders())))
     }
 
+    /// Fails if the ledger shows that our token was replaced, whatever else is amiss there.
+    pub async fn check_ledgers_token(&self) -> Result<()> {
+        let now = self.read().await?.contents;
+        let Some((key, location)) = now.key.as_ref().zip(now.ledger_location()) else {
+            return Ok(());
+        };
+        let mut ledger = self.ledger_in(location, &now);
+        let recorded = ledger.read(key, &now).await?;
+        self.check_token(key, &ledger, &recorded)
+    }
+
     pub(super) fn check_token(
         &self,
         key: &StoreKey,
@@ -184,7 +200,7 @@ impl<'a> Reconciler<'a> {
     ) -> Result<()> {
         ensure!(
             !(recorded.supersedes(key) && key.can_sign(self.store.admin_token())),
-            LedgerError::Untrusted(format!(
+            LedgerError::ReplacedToken(format!(
                 "etcd has gone back to before its admin token was replaced, and this is the old one\n\
                  hint: replace it again with `etcdctl user passwd tailcut-admin`; if it never was, \
                  `{}` is damaged, so delete that",

@@ -55,6 +55,9 @@ pub struct Report {
     /// The models whose rollouts have a step overdue, which this frontend has no right to take.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub stalled: BTreeSet<String>,
+    /// etcd has gone back to the key of an admin token that this node saw replaced, so it follows no order.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub refuses_key: bool,
     /// It is still loading its first models, and takes no queries yet.
     #[serde(default)]
     pub joining: bool,

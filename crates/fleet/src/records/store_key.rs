@@ -80,6 +80,11 @@ impl StoreKey {
         self.salt
     }
 
+    /// Whether the two are of one store and one token.
+    pub fn is_like(&self, other: &Self) -> bool {
+        self.public == other.public
+    }
+
     pub fn can_sign(&self, admin_token: Option<&str>) -> bool {
         self.signer(admin_token).is_ok_and(|it| it.keys.public_key().as_ref() == self.public)
     }

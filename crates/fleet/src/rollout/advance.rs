@@ -8,9 +8,8 @@ use serde::Serialize;
 
 use super::evidence::Evidence;
 use super::judge::{Decision, Judge};
-use super::orders::ON_REQUEST;
 use crate::records::{
-    Counts, Defaults, Findings, Kind, Model, Outcome, Pauses, Phase, Plan, Report, Rollout,
+    Counts, Defaults, Findings, Kind, Model, Pauses, Phase, Plan, Report, Rollout,
 };
 
 /// How long a step waits for the last few nodes. It is longer than a lease, so the dead have gone
@@ -162,8 +161,6 @@ pub fn advance(model: &Model, fleet: &[Report], waited: Duration) -> Option<Mode
 
     let store = |rollout| Some(Model { rollout: Some(rollout), ..model.clone() });
     let enter = |phase| store(Rollout { phase, ..rollout.clone() });
-    let end = |current: &str, outcome| Some(model.settled(current, Some(outcome)));
-    let (from, to) = (&model.current, &rollout.to);
     match &rollout.phase {
         Phase::Loading | Phase::Canary => {
             if let Some(reason) = failure(model, rollout, fleet).or(worse(model, rollout, fleet)) {
@@ -197,23 +194,8 @@ pub fn advance(model: &Model, fleet: &[Report], waited: Duration) -> Option<Mode
                 None
             }
         }
-        Phase::Promoting if switched && rollout.reverts => match rollout.instead_of.clone() {
-            Some(from) if model.versions.contains_key(&from) => {
-                end(to, Outcome::Finished { from, to: to.clone() })
-            }
-            _ => end(to, Outcome::RolledBack { version: from.clone(), reason: ON_REQUEST.into() }),
-        },
-        Phase::Promoting if switched && !is_old_in_use => {
-            end(to, Outcome::Finished { from: from.clone(), to: to.clone() })
-        }
-        // The last rollout stands, and so it can still be undone.
-        Phase::RollingBack { .. } if switched && rollout.reverts => {
-            model.with_rollback_resumed().or_else(|| Some(Model { rollout: None, ..model.clone() }))
-        }
-        Phase::RollingBack { reason } if switched => {
-            end(from, Outcome::RolledBack { version: to.clone(), reason: reason.clone() })
-        }
-        Phase::Promoting | Phase::RollingBack { .. } => None,
+        Phase::Promoting if is_old_in_use && !rollout.reverts => None,
+        Phase::Promoting | Phase::RollingBack { .. } => switched.then(|| model.ended())?,
     }
 }
 

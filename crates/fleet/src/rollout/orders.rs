@@ -4,7 +4,7 @@ use anyhow::{Result, bail, ensure};
 
 use crate::records::{Model, Outcome, Pauses, Phase, Plan, Rollout, Stage};
 
-pub(super) const ON_REQUEST: &str = "an operator asked for it";
+const ON_REQUEST: &str = "an operator asked for it";
 const REPLACED: &str = "an operator asked for another version";
 const UNDEPLOYED: &str = "an operator undeployed it";
 
@@ -208,6 +208,29 @@ impl Model {
         let mut resumed = self.clone();
         resumed.begin(back, Plan { hold_s: Some(0), ..Plan::DEFAULT }, rollout.servers, true);
         Some(resumed)
+    }
+
+    /// As it will be once the frontends have followed a promotion or a rollback.
+    pub(crate) fn ended(&self) -> Option<Self> {
+        let (from, rollout) = (self.current.clone(), self.rollout.as_ref()?);
+        let to = &rollout.to;
+        let finished = |from| self.settled(to, Some(Outcome::Finished { from, to: to.clone() }));
+        Some(match &rollout.phase {
+            Phase::Loading | Phase::Canary => return None,
+            Phase::Promoting if rollout.reverts => match rollout.instead_of.clone() {
+                Some(from) if self.versions.contains_key(&from) => finished(from),
+                _ => self.rolled_back()?,
+            },
+            Phase::Promoting => finished(from),
+            // The last rollout stands, and so it can still be undone.
+            Phase::RollingBack { .. } if rollout.reverts => {
+                self.with_rollback_resumed().unwrap_or(Self { rollout: None, ..self.clone() })
+            }
+            Phase::RollingBack { reason } => {
+                let outcome = Outcome::RolledBack { version: to.clone(), reason: reason.clone() };
+                self.settled(&from, Some(outcome))
+            }
+        })
     }
 
     /// As it will be once the rollback under way has ended.

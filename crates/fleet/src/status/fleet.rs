@@ -81,6 +81,7 @@ impl Status {
         let servers = racks.values().sum();
         let (mut models, mut warnings) =
             (Vec::new(), Vec::from_iter(stored.damage.values().chain(&stored.blocked).cloned()));
+        warnings.extend(warnings::replaced_token(&nodes));
         for (name, model) in &stored.models {
             let settings = stored.settings.get(name).cloned().unwrap_or_default();
             models.push(ModelStatus { settings, ..ModelStatus::new(model.clone(), &nodes) });

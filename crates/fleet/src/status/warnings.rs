@@ -105,6 +105,14 @@ pub fn bad_canary(ModelStatus { model, trial, .. }: &ModelStatus) -> Option<Stri
     })
 }
 
+pub const REPLACED_TOKEN: &str = "etcd has gone back to an admin token that was replaced, so running \
+                                  nodes follow no order; set the newer token again with `etcdctl user \
+                                  passwd tailcut-admin`, and run `tailcut sync` with it";
+
+pub fn replaced_token(nodes: &[Report]) -> Option<String> {
+    nodes.iter().any(|it| it.refuses_key).then(|| REPLACED_TOKEN.into())
+}
+
 pub fn stalled(Model { name, rollout, .. }: &Model, nodes: &[Report]) -> Option<String> {
     (rollout.is_some() && nodes.iter().any(|node| node.stalled.contains(name))).then(|| {
         format!(
