@@ -1,6 +1,7 @@
 """A fleet has been restored, copied or moved, and then loses etcd or gives an order."""
 
 import re
+import shutil
 from pathlib import Path
 
 import pytest
@@ -239,3 +240,47 @@ def test_known_answers_that_are_recorded_later_are_kept_for_a_rollback_too(nodes
     wait_until(lambda: len(list(nodes.folder.glob("empty/*/model.onnx"))) == 2, "the way back")
     nodes.run("record-answers", "fashion/1")
     wait_until(lambda: len(list(nodes.folder.glob("empty/*/*answers*"))) == 2, "its answers")
+
+
+@pytest.mark.parametrize("original", ["there", "away"])
+def test_a_copy_of_the_orders_that_came_with_the_bundles_refills_no_etcd(nodes, original):
+    stored(nodes, DEMO_BUNDLE, SECOND)
+    shutil.copytree(first := nodes.folder / "bundles", nodes.folder / "copy")
+    deploy = ["deploy", DEMO_BUNDLE, f"--bundle-store={nodes.folder}/copy"]
+    nodes.run(*deploy)
+    nodes.run("deploy", copy_of(SECOND, nodes.folder / "3", version="3"))
+    wipe(nodes)
+    place = first.rename(nodes.folder / "away") if original == "away" else first
+    refused = nodes.run(*deploy, check=False)
+    assert refused.returncode and f"sync --bundle-store {first}" in refused.stderr
+    place.rename(first)
+    sync(nodes)
+    assert versions(nodes) == "123"
+
+
+def test_the_orders_do_not_follow_the_bundles_into_an_empty_mount_point(nodes):
+    stored(nodes, copy_of(DEMO_BUNDLE, nodes.folder / "other", model="other"))
+    nodes.run("deploy", DEMO_BUNDLE, f"--bundle-store={nodes.folder}/second")
+    share = (mount := nodes.folder / "second").rename(nodes.folder / "share")
+    mount.mkdir()
+    assert "keep that until" in nodes.run("undeploy", "other", "--force").stderr
+    mount.rmdir()
+    share.rename(mount)
+    wipe(nodes)
+    sync(nodes)
+    assert [it["name"] for it in models(nodes)] == ["fashion"]
+
+
+def test_a_trial_of_a_backup_from_before_a_move_leaves_the_live_orders_alone(nodes):
+    stored(nodes, DEMO_BUNDLE)
+    nodes.etcd.back_up()
+    moved = f"--bundle-store={nodes.folder}/moved"
+    nodes.run("deploy", DEMO_BUNDLE, moved)
+    nodes.run("deploy", SECOND)
+    live = nodes.folder / "moved" / ledger_of(nodes).name
+    for file in nodes.folder.glob("bundles/orders.*"):
+        file.unlink()
+    before, on_spare = live.read_bytes(), spare_from_the_backup(nodes)
+    nodes.run("sync", "--restored", on_spare)
+    nodes.run("deploy", DEMO_BUNDLE, moved, on_spare)
+    assert live.read_bytes() == before

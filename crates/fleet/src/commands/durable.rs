@@ -6,7 +6,9 @@ use std::time::Duration;
 use anyhow::{Result, anyhow, ensure};
 use tokio::time::sleep;
 
-use crate::records::{CommandMemory, Contents, Ledger, LedgerError, Reconciled, Reconciler, Report};
+use crate::records::{
+    CommandMemory, Contents, Ledger, LedgerError, Reconciled, Reconciler, Report,
+};
 use crate::store::{Store, StoreArgs};
 
 /// How long a withdrawal waits to read the ledger, which is all that it needs of the bundle store before it acts.

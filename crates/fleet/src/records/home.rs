@@ -57,8 +57,12 @@ impl Reconciler<'_> {
                 }
                 (Err(error), None) if LedgerError::is_missing(&error) => {
                     ledger.check_place(contents).await?;
-                    ledger.begin(old.id()).await?;
-                    (Recorded::default(), false)
+                    // Nothing shows where a backup's own etcd stood, and its ledger may have moved since.
+                    let is_copy = contents.is_from_another_cluster();
+                    if !is_copy {
+                        ledger.begin(old.id()).await?;
+                    }
+                    (Recorded::default(), is_copy)
                 }
                 (Err(error), _) => return Err(error),
             };
@@ -160,7 +164,10 @@ impl Reconciler<'_> {
         let is_left =
             now.ledger.as_ref().is_some_and(|it| now.versions_in(&it.location).next().is_none());
         match now.oldest_models_location().filter(|_| is_left && now.damage.is_empty()) {
-            Some(location) => self.move_to(location).await,
+            Some(location) => {
+                self.ledger_in(location, &now).check_place(&now).await?;
+                self.move_to(location).await
+            }
             None => Ok(()),
         }
     }
@@ -173,7 +180,7 @@ impl Reconciler<'_> {
             create_dir_durably(location.as_ref())
                 .with_context(|| format!("cannot make the bundle store `{location}`"))?;
         }
-        self.ledger_in(location, &now).point_to(home).await
+        self.ledger_in(location, &now).point_to(home, now.key.as_ref()).await
     }
 
     /// Does that in each bundle store that has a version.
@@ -186,7 +193,7 @@ impl Reconciler<'_> {
             let mut ledger = self.ledger_in(location, &now);
             ledger.patience = TIME_TO_FORWARD;
             ledger.check_place(&now).await?;
-            ledger.point_to(home).await
+            ledger.point_to(home, now.key.as_ref()).await
         };
         let left = join_all(Vec::from_iter(BTreeSet::from_iter(places).into_iter().map(leave)));
         left.await.into_iter().collect()
@@ -217,6 +224,14 @@ impl Reconciler<'_> {
         let recorded = ledger.read(&key, contents).await?;
         if recorded.is_empty() && self.remembered.is_empty() {
             return Ok(false);
+        }
+        if let Some(home) = ledger.original_of(&recorded, &key).await? {
+            let or = format!(
+                "; if that place is lost, delete `{}/{}` to go by the older copy there",
+                ledger.location,
+                ledger.signpost_name()
+            );
+            bail!(orders_are_elsewhere(&ledger.location, &home, &or));
         }
         // A place that the ledger has left knows of no restore since.
         if self.store_id.is_none() && ledger.location != named {

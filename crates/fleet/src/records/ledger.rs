@@ -88,6 +88,9 @@ pub struct Sighting {
 struct Signpost {
     /// The bundle store that has the ledger.
     orders_in: String,
+    /// Whose ledger that is, and the serial that an order would have had when this was left.
+    #[serde(default)]
+    since: Option<(StoreId, u64)>,
 }
 
 /// The ledger, as one reading of etcd may use it.
@@ -422,19 +425,40 @@ impl Ledger {
 
     /// The bundle store that a [`Signpost`] here names.
     pub async fn signpost(&self) -> Result<Option<String>> {
-        let found =
-            self.get(&self.signpost_name(), |it| Checksum::FIELD.read::<Signpost>(it)).await?;
-        Ok(found.map(|it| it.orders_in))
+        Ok(self.read_signpost().await?.map(|it| it.orders_in))
     }
 
-    /// Notes here that the ledger is in the bundle store `home`.
-    pub async fn point_to(&self, home: &str) -> Result<()> {
-        match self.signpost().await {
-            Ok(Some(old)) if old == home => return Ok(()),
+    async fn read_signpost(&self) -> Result<Option<Signpost>> {
+        self.get(&self.signpost_name(), |it| Checksum::FIELD.read(it)).await
+    }
+
+    /// The bundle store that has later orders, if what is `recorded` here only came with a copy of its bundles.
+    pub async fn original_of(&self, recorded: &Recorded, key: &StoreKey) -> Result<Option<String>> {
+        let Some(Signpost { orders_in, since }) = self.read_signpost().await? else {
+            return Ok(None);
+        };
+        let mut other = Self { location: orders_in.clone(), ..self.clone() };
+        let theirs = other.read(key, &Contents::default()).await;
+        let is_stale = match theirs.ok().filter(|it| !it.is_empty()) {
+            Some(theirs) => other.location != self.location && theirs.as_of > recorded.as_of,
+            // A ledger that has moved in was written after the signpost.
+            None => since.is_some_and(|(store, at)| store == key.id() && at > recorded.as_of),
+        };
+        Ok(is_stale.then_some(orders_in))
+    }
+
+    /// Notes here that the ledger of this `key`'s store is in the bundle store `home`.
+    pub async fn point_to(&self, home: &str, key: Option<&StoreKey>) -> Result<()> {
+        let since = key.map(|it| (it.id(), it.clone().after(0).order - 1));
+        let store_of = |since: Option<(StoreId, u64)>| since.map(|it| it.0);
+        match self.read_signpost().await {
+            Ok(Some(old)) if old.orders_in == home && store_of(old.since) == store_of(since) => {
+                return Ok(());
+            }
             Err(error) if LedgerError::is_outage(&error) => return Err(error),
             _ => {}
         }
-        let json = Checksum::FIELD.write(&Signpost { orders_in: home.into() })?;
+        let json = Checksum::FIELD.write(&Signpost { orders_in: home.into(), since })?;
         self.call("write", async |files| files.put(&self.signpost_name(), json.into()).await).await
     }
 

@@ -107,7 +107,10 @@ impl Driver {
                             || now - *seen.refused_at.get_or_insert(now) >= TIME_FOR_OTHERS;
                         // Nodes of release 0.6 would follow no step.
                         let is_followed = || fleet.iter().all(|it| it.member.gossips);
-                        if !(is_left_to_us && is_followed() && stored.write_step(store, &next).await?) {
+                        if !(is_left_to_us
+                            && is_followed()
+                            && stored.write_step(store, &next).await?)
+                        {
                             seen.refused_at.get_or_insert(now);
                         }
                     }
