@@ -47,20 +47,24 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         return Ok(());
     }
     let (bundle, mut notes) = opened?;
-    let named = args.deploy.bundle_store()?;
-    let found = answers::find(&args.deploy.address(), named.as_deref(), &bundle)?;
-    let (bundle, took) = match &found.stored {
-        Some(stored) if found.is_kept => {
-            args.answers.check_kept(stored)?;
-            // Once a server has it, `status` gives its time.
-            (bundle, (!found.is_loaded).then(|| args.answers.time(stored)).flatten())
-        }
-        stored => {
-            let kept = (stored.as_ref(), found.compute_as.as_deref());
-            args.answers.record(bundle, kept, &found.servers, &mut notes)?
-        }
-    };
-    notes.iter().for_each(|note| eprintln!("note: {note}"));
     let described = timing::source::<bare::Args>(&args.deploy.bundle);
-    deploy::run(args.deploy, bundle, took, &described)
+    loop {
+        let (found, bundle) = (answers::find(&args.deploy, &bundle)?, bundle.clone());
+        let (bundle, took) = match &found.stored {
+            Some(stored) if found.is_kept => {
+                args.answers.check_kept(stored)?;
+                // Once a server has it, `status` gives its time.
+                (bundle, (!found.is_loaded).then(|| args.answers.time(stored)).flatten())
+            }
+            stored => {
+                let kept = (stored.as_ref(), found.compute_as.as_deref());
+                args.answers.record(bundle, kept, &found.servers, &mut notes)?
+            }
+        };
+        notes.drain(..).for_each(|note| eprintln!("note: {note}"));
+        match deploy::run(&args.deploy, (bundle, &found), took, &described) {
+            Err(error) if error.is::<deploy::Overtaken>() => {}
+            ended => return ended,
+        }
+    }
 }

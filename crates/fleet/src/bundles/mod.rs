@@ -8,5 +8,6 @@ mod storage;
 pub use cache::{Cache, Pin};
 pub(crate) use small_files::{SmallFile, SmallFiles};
 pub use storage::{
-    BadBundle, BundleStore, are_stored, is_stored, location, open_cached, with_cached_answers,
+    BadBundle, BundleStore, are_stored, is_lacking, is_stored, location, open_cached,
+    with_cached_answers,
 };

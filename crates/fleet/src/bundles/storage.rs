@@ -56,6 +56,11 @@ pub struct BadBundle(pub String);
 )]
 struct Denied(String);
 
+/// Whether a place has answered that a file is missing or damaged, as an empty mount point does too.
+pub fn is_lacking(error: &anyhow::Error) -> bool {
+    error.is::<BadBundle>() || error.is::<Denied>()
+}
+
 /// Resolves [`Version::stored_in`](crate::Version::stored_in).
 pub fn location(stored_in: Option<&str>, store: &Address) -> Result<String> {
     match (stored_in, store) {
@@ -83,7 +88,7 @@ pub async fn are_stored(location: &str, digests: Vec<String>) -> Result<Vec<bool
     let look = |digest: String| async move {
         let path = format!("{digest}/{MANIFEST_FILE}").into();
         match store.read(&path, store.objects.get(&path)).await {
-            Err(error) if error.is::<BadBundle>() || error.is::<Denied>() => Ok(false),
+            Err(error) if is_lacking(&error) => Ok(false),
             found => found.map(|_| true),
         }
     };

@@ -3,15 +3,16 @@
 use std::fs;
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use tailcut_bundle::Bundle;
 use tailcut_bundle::answers::KnownAnswers;
 
 use super::common::block_on;
+use super::deploy;
 use super::durable::{catch_up, refusal};
 use crate::bundles::{self, BundleStore};
 use crate::records::{Model, Reconciler, Report, Transaction, Version};
-use crate::store::{Address, Store, StoreArgs};
+use crate::store::{Store, StoreArgs};
 use crate::withdrawal::{self, Ended};
 
 #[derive(Debug, clap::Args)]
@@ -180,12 +181,15 @@ pub struct Found {
     pub compute_as: Option<String>,
     /// By any server.
     pub is_loaded: bool,
+    /// The hash of the known answers that its entry names. New ones may replace only those.
+    pub seen: Option<String>,
     /// The platforms of its servers.
     pub servers: Vec<String>,
 }
 
-/// The bundle store may have been moved whole to the `named` one.
-pub fn find(address: &Address, named: Option<&str>, bundle: &Bundle) -> Result<Found> {
+/// The bundle store may have been moved whole to the one that the `args` name.
+pub fn find(args: &deploy::Args, bundle: &Bundle) -> Result<Found> {
+    let (address, named) = (&args.address(), args.bundle_store()?);
     block_on(async {
         let (store, manifest) = (address.open()?, bundle.manifest());
         let (models, nodes) = (Model::list(&*store).await?, Report::list(&*store).await?);
@@ -197,13 +201,22 @@ pub fn find(address: &Address, named: Option<&str>, bundle: &Bundle) -> Result<F
         {
             let place = bundles::location(stored_in.as_deref(), address)?;
             let mut fetched = fetch_answers(&place, bundle, answers).await;
-            if let Some(named) = named.filter(|it| fetched.is_err() && *it != place) {
+            if let Some(named) = named.as_deref().filter(|it| fetched.is_err() && *it != place) {
                 fetched = fetch_answers(named, bundle, answers).await.or(fetched);
             }
             match fetched {
                 Ok(answers) => stored = Some(bundle.clone().with_answers(answers)),
-                Err(error) => eprintln!(
-                    "warning: its known answers are lost, and new ones may change its scores: {error:#}"
+                Err(error)
+                    if args.refill || is_loss(&error, stored_in.as_deref(), &models).await =>
+                {
+                    eprintln!(
+                        "warning: its known answers are lost, and new ones may change its scores: {error:#}"
+                    )
+                }
+                Err(error) => bail!(
+                    "cannot read this version's known answers, and new ones may change its scores: \
+                     {error:#}\n\
+                     hint: bring `{place}` into reach, or pass `--refill` if it has lost its bundles"
                 ),
             }
         }
@@ -222,9 +235,21 @@ pub fn find(address: &Address, named: Option<&str>, bundle: &Bundle) -> Result<F
                 .filter(|it| it.digest == digest)
                 .and_then(|it| it.compute_as.clone()),
             is_loaded,
+            seen: version.and_then(|it| it.answers.clone()),
             servers: Report::platforms_of(&manifest.model, &nodes),
         })
     })
+}
+
+/// Whether the place where a read failed really lacks the file. It must show some bundle that is
+/// `stored_in` it, unless it lies within the store.
+async fn is_loss(error: &anyhow::Error, stored_in: Option<&str>, models: &[Model]) -> bool {
+    let Some(place) = stored_in else { return bundles::is_lacking(error) };
+    let versions = models.iter().flat_map(|it| it.versions.values());
+    let digests =
+        versions.filter(|it| it.stored_in.as_deref() == stored_in).map(|it| it.digest.clone());
+    bundles::is_lacking(error)
+        && bundles::are_stored(place, digests.collect()).await.is_ok_and(|it| it.contains(&true))
 }
 
 async fn fetch_answers(place: &str, bundle: &Bundle, sha256: &str) -> Result<KnownAnswers> {
@@ -238,10 +263,10 @@ async fn fetch_answers(place: &str, bundle: &Bundle, sha256: &str) -> Result<Kno
 async fn fetch(place: &str, version: &Version, folder: &Path) -> Result<Bundle> {
     let (Version { digest, answers, .. }, bundles) = (version, BundleStore::open(place)?);
     let bundle = bundles.fetch(digest, folder).await?;
-    match answers {
-        Some(answers) if bundles.fetch_answers(digest, answers, folder).await.is_ok() => {
-            bundles::with_cached_answers(bundle, answers).await
-        }
-        _ => Ok(bundle),
+    let Some(answers) = answers else { return Ok(bundle) };
+    match bundles.fetch_answers(digest, answers, folder).await {
+        Ok(()) => bundles::with_cached_answers(bundle, answers).await,
+        Err(error) if bundles::is_lacking(&error) => Ok(bundle),
+        Err(error) => Err(error),
     }
 }

@@ -6,6 +6,7 @@ use anyhow::{Context, Result, bail, ensure};
 use tailcut_bundle::{Bundle, Manifest, PARITY_FILE};
 use tailcut_core::frontend::Config;
 
+use super::answers::Found;
 use super::common::{block_on, wait_for_nodes};
 use super::durable::{catch_up, follow_bundles, refusal};
 use super::interface::{self, Interfaces};
@@ -13,6 +14,7 @@ use super::refill;
 use crate::bundles::BundleStore;
 use crate::files::create_dir_durably;
 use crate::hints::complete;
+use crate::records::precedents::SecondCopy;
 use crate::records::{
     Defaults, LedgerError, Model, Reconciler, Report, Settings, Transaction, Version, precedents,
 };
@@ -40,7 +42,7 @@ pub struct Args {
     // that no node can see. Use it once you know that this is the nodes' own store. Nothing was
     // measured (journal 520).
     #[arg(long)]
-    refill: bool,
+    pub(super) refill: bool,
     /// Do nothing if the store has had this model before, even if it was undeployed since
     // Makes a deploy safe to repeat unasked. Off, as a person who repeats one means it. Use it where a
     // tool deploys at every start, as the Compose file does. Nothing was measured (journal 2078).
@@ -111,12 +113,28 @@ pub fn stored_among(models: &[Model], manifest: &Manifest) -> (Option<String>, b
 }
 
 /// Stores the `bundle` that was made of what the arguments name. One inference `took` that long here.
-/// See [`Timing::remedy`] for `source`.
-pub fn run(args: Args, bundle: Bundle, took: Option<Duration>, source: &[String]) -> Result<()> {
+/// See [`Timing::remedy`] for `source`. It fails with [`Overtaken`] if its version's known answers are
+/// no longer those that were `found`.
+pub fn run(
+    args: &Args,
+    (bundle, found): (Bundle, &Found),
+    took: Option<Duration>,
+    source: &[String],
+) -> Result<()> {
     let (address, bundle_store) = (&args.store.address(), args.store.bundle_store.as_deref());
     let deployed = block_on(async {
         let (store, refill, if_new) = (&*address.open()?, args.refill, args.if_new);
-        Deployment { store, address, bundle: &bundle, bundle_store, refill, if_new }.run().await
+        Deployment {
+            store,
+            address,
+            bundle: &bundle,
+            found: Some(found),
+            bundle_store,
+            refill,
+            if_new,
+        }
+        .run()
+        .await
     })?;
     let Some(model) = deployed else {
         args.leave_alone(&bundle.manifest().model);
@@ -134,7 +152,7 @@ pub fn run(args: Args, bundle: Bundle, took: Option<Duration>, source: &[String]
         eprintln!("{level}: it serves exact answers only, and spends nothing on parity: {why}");
     }
     if let Some(took) = took
-        && let Err(error) = block_on(compare_with_deadline(&args, &bundle, took, source))
+        && let Err(error) = block_on(compare_with_deadline(args, &bundle, took, source))
     {
         eprintln!("warning: cannot read its deadline: {error:#}");
     }
@@ -215,14 +233,21 @@ pub async fn deploy_to(
     bundle_store: Option<&str>,
     refill: bool,
 ) -> Result<Model> {
-    let deployment = Deployment { store, address, bundle, bundle_store, refill, if_new: false };
+    let deployment =
+        Deployment { store, address, bundle, found: None, bundle_store, refill, if_new: false };
     deployment.run().await?.context("nothing was deployed")
 }
+
+#[derive(Debug, thiserror::Error)]
+#[error("this version has got other known answers meanwhile")]
+pub struct Overtaken;
 
 struct Deployment<'a> {
     store: &'a dyn Store,
     address: &'a Address,
     bundle: &'a Bundle,
+    /// What its known answers were recorded in view of.
+    found: Option<&'a Found>,
     bundle_store: Option<&'a str>,
     refill: bool,
     if_new: bool,
@@ -249,6 +274,11 @@ impl Deployment<'_> {
             transaction.keep_order_of(&fleet);
             let stored = transaction.model()?;
             let entry = stored.as_ref().and_then(|it| it.versions.get(version_name));
+            let own = uploaded.as_ref().and_then(|it| it.1.answers.as_ref());
+            let theirs = entry.and_then(|it| it.answers.as_ref()).filter(|it| Some(*it) != own);
+            let is_unseen =
+                |found: &Found| theirs.is_some_and(|it| Some(it) != found.seen.as_ref());
+            ensure!(bundle.answers().is_none() || !self.found.is_some_and(is_unseen), Overtaken);
             // Another command may have moved the version or renewed its answers during the upload.
             let still_fits = |(as_read, _): &&(Option<Version>, Version)| {
                 entry.is_none() || as_read.as_ref() == entry
@@ -294,6 +324,19 @@ impl Deployment<'_> {
                 .with_context(|| format!("cannot make the bundle store `{location}`"))?;
         }
         let bundles = BundleStore::open(&location)?;
+        let was_there = bundles::is_stored(&location, bundle.digest_hex()).await.unwrap_or(false);
+        let precedent = match old {
+            Some(old) => {
+                precedents::to_move(
+                    store,
+                    address,
+                    old,
+                    refill || was_there || old.stored_in == stored_in,
+                )
+                .await?
+            }
+            None => None,
+        };
         bundles.put(bundle).await?;
         let mut answers = bundles.put_answers(bundle).await?;
         if let (None, Some(Version { digest, stored_in, answers: Some(kept), .. })) =
@@ -329,8 +372,10 @@ impl Deployment<'_> {
                 .is_some_and(|it| it.answers == answers && it.answers_were_missed),
             answers,
         };
-        if let Some(old) = old {
-            precedents::move_copy(store, address, old, &new).await?;
+        if let Some((id, precedent)) =
+            precedent.filter(|_| old.is_some_and(|it| it.answers == new.answers))
+        {
+            SecondCopy::of(&new, address, id)?.write(&precedent).await?;
         }
         Ok(new)
     }

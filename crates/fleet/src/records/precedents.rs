@@ -82,21 +82,25 @@ impl SecondCopy {
     }
 }
 
-/// Sees that a version which is deployed again has its second copy in the `new` place.
-pub async fn move_copy(
+/// What a version that is deployed again must have as its second copy, and for which store. The old
+/// place `may_be_gone` if it was lost, or was moved whole.
+pub async fn to_move(
     store: &dyn Store,
     address: &Address,
     old: &Version,
-    new: &Version,
-) -> Result<()> {
-    let Some(id) = Contents::read(store).await?.key.map(|it| it.id()) else { return Ok(()) };
-    let mut held = parse(store.get(Section::Reports, &key(new)).await?.as_deref());
-    if held.is_none() && old.answers == new.answers && old.stored_in != new.stored_in {
-        // The old place may be gone, and this deploy be what mends that.
-        held = SecondCopy::of(old, address, id)?.read().await.ok().flatten();
+    may_be_gone: bool,
+) -> Result<Option<(StoreId, Precedent)>> {
+    let Some(id) = Contents::read(store).await?.key.map(|it| it.id()) else { return Ok(None) };
+    let mut held = parse(store.get(Section::Reports, &key(old)).await?.as_deref());
+    if held.is_none() {
+        held = match SecondCopy::of(old, address, id)?.read().await {
+            Err(_) if may_be_gone => None,
+            read => {
+                read.context("its scores could change; if the old place is lost, pass `--refill`")?
+            }
+        };
     }
-    let Some(held) = held else { return Ok(()) };
-    SecondCopy::of(new, address, id)?.write(&held).await
+    Ok(held.map(|it| (id, it)))
 }
 
 /// Gives each precedent in the store its second copy.
