@@ -205,3 +205,29 @@ def test_a_machine_does_not_clear_itself_at_a_new_frontend_while_its_rival_is_aw
     wait_until(lambda: jobs and jobs[-1] - jobs[0] > 2, "several votes")
     seen += ask(second)
     assert set(seen) == {"unavailable"}
+
+
+def accused(nodes) -> set[str]:
+    lists = (json.loads(it.read_text()) for it in nodes.folder.glob("store/suspects/*fences*"))
+    return {it["server"] for each in lists for it in each.get("accusations", {"open": []})["open"]}
+
+
+def test_unfencing_the_sound_machine_of_a_tie_does_not_clear_the_other(nodes):
+    jobs = []
+
+    class Counting(Meddler):
+        def to_server(self, frame: bytes) -> bytes:
+            jobs.extend([time.monotonic()] * (frame[0] == RUN))
+            return frame
+
+    for _ in range(2):
+        start(nodes, "bad", Counting(by=99))
+    sound, frontend = [start(nodes, "sound") for _ in range(2)], nodes.frontend()
+    wait_for_links(frontend, 4)
+    ask_until(lambda: len(accused(nodes)) == 4, "a tie", frontend)
+    stop(*sound)
+    nodes.run("unfence", "sound")
+    jobs.clear()
+    # Votes go on for seconds only if they settle nothing.
+    wait_until(lambda: not accused(nodes) or jobs and jobs[-1] - jobs[0] > 6, "several votes")
+    assert set(ask(frontend)) == {"unavailable"}

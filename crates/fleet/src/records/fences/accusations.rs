@@ -26,6 +26,9 @@ pub struct Accusation {
     pub(super) machine: Option<String>,
     /// The machine's other servers at the time. Any that came later may be the accused, renamed.
     neighbours: Vec<String>,
+    /// Another machine was accused over the same input. That stands though the other's is lifted.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    has_rival: bool,
 }
 
 impl Accusation {
@@ -43,12 +46,23 @@ impl Accusation {
             address: server.address.to_string(),
             machine: own.map(str::to_owned),
             neighbours: neighbours.map(|it| it.name.clone()).collect(),
+            has_rival: false,
         }
     }
 
+    fn is_rival_of(&self, other: &Self) -> bool {
+        self.id.shares_its_input_with(other.id)
+            && self.bundle == other.bundle
+            && self.machine != other.machine
+    }
+
+    /// A dispute between machines is about all of their servers, even those that had no part in it.
     fn covers(&self, member: &Member) -> bool {
+        let is_machines = self.has_rival && matches!(self.verdict, Verdict::Disputed { .. });
         match (&self.machine, &member.machine) {
-            (Some(own), _) if own == machine(member) => !self.neighbours.contains(&member.name),
+            (Some(own), _) if own == machine(member) => {
+                is_machines || !self.neighbours.contains(&member.name)
+            }
             (Some(_), Some(_)) => false,
             _ => member.address == self.address || member.name == self.server,
         }
@@ -65,12 +79,20 @@ impl Accusations {
     }
 
     pub(super) fn add(&mut self, new: Accusation) {
-        if let Some(known) = self.open.iter_mut().find(|it| it.id == new.id) {
+        let id = new.id;
+        if let Some(known) = self.open.iter_mut().find(|it| it.id == id) {
+            known.has_rival |= new.has_rival;
             if new.verdict == Verdict::Outvoted {
                 known.verdict = new.verdict;
             }
         } else if !self.cleared.contains(&new.id) && self.open.len() < MOST_REMEMBERED {
             self.open.push(new);
+        }
+        let Some(at) = self.open.iter().position(|it| it.id == id) else { return };
+        for other in 0..self.open.len() {
+            if self.open[at].is_rival_of(&self.open[other]) {
+                (self.open[at].has_rival, self.open[other].has_rival) = (true, true);
+            }
         }
     }
 
@@ -95,10 +117,9 @@ impl Accusations {
     }
 
     pub(super) fn between_machines(&self) -> Vec<RecheckId> {
-        let has_rival = |own: &&Accusation| {
-            let is_rival = |it: &Accusation| it.machine != own.machine && it.bundle == own.bundle;
-            self.open.iter().any(|it| it.id.shares_its_input_with(own.id) && is_rival(it))
-        };
+        // Release 0.6 drops the mark when it writes the list.
+        let has_rival =
+            |own: &&Accusation| own.has_rival || self.open.iter().any(|it| it.is_rival_of(own));
         self.open.iter().filter(has_rival).map(|it| it.id).collect()
     }
 

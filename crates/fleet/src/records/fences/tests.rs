@@ -189,3 +189,26 @@ fn a_renamed_server_counts_once_though_the_frontend_still_routes_to_its_old_name
     assert_eq!(fences, after(&failed, &fleet[1..]));
     assert_eq!(after(&failure(&fleet[5]), &fleet)[0].name(), "s77", "another recheck");
 }
+
+#[test]
+fn a_dispute_between_machines_covers_all_their_servers_and_outlasts_the_others_lift() {
+    let (fleet, mut list) = (fleet(6, 2), FenceList::default());
+    let dispute = |list: &mut FenceList, server: usize| {
+        let (id, verdict) = (RecheckId((server as u64) << 32), Verdict::Disputed { side: 0 });
+        list.record(&FailedRecheck { id, verdict, ..failure(&fleet[server]) }, &fleet, fleet.len());
+        id
+    };
+    let disputed = |list: &FenceList| {
+        let accused = list.apply(&fleet).accused;
+        let is_named = |at: &usize| {
+            accused.iter().any(|it| it.culprit.server == ServerId::of(&fleet[*at].address))
+        };
+        Vec::from_iter((0..fleet.len()).filter(is_named))
+    };
+    let first = dispute(&mut list, 0);
+    assert_eq!(disputed(&list), [0]);
+    let rival = dispute(&mut list, 2);
+    assert_eq!(disputed(&list), [0, 1, 2, 3]);
+    list.lift(&Lifts { rechecks: vec![rival] });
+    assert_eq!((disputed(&list), list.apply(&fleet).between_machines), (vec![0, 1], vec![first]));
+}
