@@ -48,6 +48,7 @@ pub async fn follow(context: Arc<Context>) {
             () = directory.changed() => {}
             Ok(()) = fences.changed() => {}
             true = async { applied.wait_for(|now| now.placements != placements).await.is_ok() } => {}
+            () = sleep(Duration::ZERO), if roster.has_displaced_members() => {}
             () = sleep(FORGET_INTERVAL), if roster.has_expired_members() => {}
         }
         let began = Instant::now();

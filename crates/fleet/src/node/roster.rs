@@ -13,6 +13,8 @@ const FORGET_AFTER: Duration = Duration::from_secs(30);
 const FORGET_MANY_AFTER: Duration = Duration::from_secs(3600);
 /// How long after its end we may hear of a lease.
 const EXPIRY_LAG: Duration = Duration::from_secs(3);
+/// A running server has written its key again by then, if the store had gone back to its predecessor's.
+const TIME_TO_RECLAIM: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub struct Roster {
@@ -25,6 +27,9 @@ pub struct Roster {
     doubtful: BTreeMap<String, bool>,
     /// The expired whose leases ended together with most others.
     lost_together: BTreeSet<String>,
+    /// The servers whose keys name other processes now, and since when. An old disk of etcd brings a
+    /// dead predecessor's key back, so each stays a while if it answers.
+    displaced: BTreeMap<String, Instant>,
     /// Of the cell that we have left, while we keep its members: how many servers and frontends it had.
     last_cell: Option<(usize, usize)>,
 }
@@ -49,6 +54,7 @@ impl Roster {
                 self.arrivals.insert(key.into(), now);
             }
             match serde_json::from_str::<Member>(json) {
+                Ok(member) if self.holds_out(key, &member, now) => {}
                 Ok(member) if member.leaving => _ = self.known.remove(key),
                 Ok(member) => _ = self.known.insert(key.into(), (member, None)),
                 Err(error) => tracing::warn!("ignoring member `{key}`: {error}"),
@@ -80,6 +86,25 @@ impl Roster {
             });
         }
         self.arrivals.retain(|key, _| self.known.contains_key(key));
+        self.displaced.retain(|_, since| now - *since < TIME_TO_RECLAIM);
+    }
+
+    /// Whether the server that we know under this key stays for now, though the store has `stored`.
+    fn holds_out(&mut self, key: &str, stored: &Member, now: Instant) -> bool {
+        let is_displaced = |known: &Member| {
+            known.kind == Kind::Server
+                && known.process != stored.process
+                && (stored.leaving || known.address != stored.address)
+        };
+        let was_there = |expired| expired == Some(now) || self.displaced.contains_key(key);
+        let holds_out =
+            self.known.get(key).is_some_and(|it| is_displaced(&it.0) && was_there(it.1))
+                && self.doubtful.get(key) != Some(&true)
+                && now - *self.displaced.entry(key.into()).or_insert(now) < TIME_TO_RECLAIM;
+        if !holds_out {
+            self.displaced.remove(key);
+        }
+        holds_out
     }
 
     fn lacks_most(&self, kind: Kind) -> bool {
@@ -99,13 +124,14 @@ impl Roster {
     }
 
     /// Names, once, each whose lease ended so soon that it may have been replaced before we started,
-    /// and each that was lost with many others and has not come back with them.
+    /// each that was lost with many others and has not come back with them, and each that is displaced.
     pub fn take_doubtful(&mut self) -> Vec<Member> {
         let is_early =
             |expired| self.started.is_some_and(|it| expired < it + SHORTEST_LEASE + EXPIRY_LAG);
         let back = [Kind::Server, Kind::Frontend].map(|it| (!self.lacks_most(it)).then_some(it));
         let doubtful = self.known.iter().filter(|(key, (member, expired))| {
             expired.is_some_and(is_early)
+                || self.displaced.contains_key(*key)
                 || self.lost_together.contains(*key) && back.contains(&Some(member.kind))
         });
         let new = doubtful.filter(|(key, _)| !self.doubtful.contains_key(*key));
@@ -121,6 +147,10 @@ impl Roster {
 
     pub fn has_started(&self) -> bool {
         self.started.is_some()
+    }
+
+    pub fn has_displaced_members(&self) -> bool {
+        !self.displaced.is_empty()
     }
 
     pub fn has_expired_members(&self) -> bool {
@@ -237,6 +267,29 @@ mod tests {
             assert_eq!(count(&mut roster, with_frontend(0..1), now), 10);
         }
         assert_eq!(count(&mut roster, with_frontend(8..14), now), 6);
+    }
+
+    #[test]
+    fn a_server_whose_key_goes_back_to_a_predecessor_stays_a_while_if_it_answers() {
+        let running = Member { process: Some("running".into()), ..server(0) };
+        let moved = Member { address: "old:0".into(), ..server(0) };
+        for other in [moved, Member { leaving: true, ..server(0) }] {
+            for answers in [true, false] {
+                let (mut roster, now) = (Roster::default(), Instant::now());
+                let has_running = |roster: &mut Roster, stored: &Member, after| {
+                    count(roster, [stored.clone()], now + FORGET_AFTER + after);
+                    roster.servers().contains(&running)
+                };
+                count(&mut roster, [running.clone()], now);
+                assert!(has_running(&mut roster, &other, Duration::ZERO));
+                assert_eq!(roster.take_doubtful(), std::slice::from_ref(&running));
+                if !answers {
+                    roster.presume_dead(&running);
+                }
+                assert_eq!(has_running(&mut roster, &other, TIME_TO_RECLAIM / 2), answers);
+                assert!(!has_running(&mut roster, &other, TIME_TO_RECLAIM));
+            }
+        }
     }
 
     #[test]
