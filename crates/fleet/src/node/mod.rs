@@ -3,6 +3,7 @@
 //! It runs on a thread of its own and only ever pushes to its [`Host`]. While the store is out of
 //! reach it pushes nothing, and the node serves on from its last view.
 
+mod checked_term;
 mod cleanup;
 mod contact;
 mod context;

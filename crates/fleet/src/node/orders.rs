@@ -10,6 +10,7 @@ use std::time::Duration;
 use tokio::sync::watch;
 use tokio::time::sleep;
 
+use super::checked_term::CheckedTerm;
 use super::context::Context;
 use super::trust::{FollowedSteps, ReplacedKeys};
 use super::view::Recovery;
@@ -26,13 +27,18 @@ const HEAD_START: Duration = Duration::from_secs(2);
 /// Between the first frontend's tries to write to the ledger, which it may have no right to.
 const RECORD_EVERY: Duration = Duration::from_secs(10);
 
-#[derive(Clone, Default)]
+#[derive(Clone, Copy, Default, PartialEq)]
 enum Fetch {
     #[default]
     UnderWay,
     Failing,
+    /// It is failing, but another node has [checked](CheckedTerm) etcd against it.
+    Needless,
     Done,
 }
+
+/// How far it has come, and the ledger once it is done.
+type Fetched = (Fetch, Recorded);
 
 /// A loss takes an election or a restart, and so changes the connection or the term.
 type Connection = (Option<u64>, Option<(u64, u64)>);
@@ -45,10 +51,11 @@ pub struct Orders {
     connection: Connection,
     /// For which the ledger was last asked, with its store and its location.
     asked_for: Option<(Connection, StoreId, String)>,
-    fetches: Option<watch::Receiver<Option<Option<Recorded>>>>,
+    fetches: Option<watch::Receiver<Fetched>>,
     fetch: Fetch,
     recorded: Recorded,
     lost: BTreeSet<String>,
+    noted: Option<CheckedTerm>,
     keys: ReplacedKeys,
     /// On which the store's key was last read.
     keys_connection: Connection,
@@ -70,11 +77,13 @@ impl Orders {
     pub fn take_fetched(&mut self) -> bool {
         let Some(fetches) = &mut self.fetches else { return false };
         let fetched = fetches.borrow_and_update();
-        let Some(outcome) = fetched.as_ref().filter(|_| fetched.has_changed()) else {
+        if !fetched.has_changed() {
             return false;
-        };
-        self.fetch = if outcome.is_some() { Fetch::Done } else { Fetch::Failing };
-        self.recorded = outcome.clone().unwrap_or(self.recorded.clone());
+        }
+        self.fetch = fetched.0;
+        if self.fetch == Fetch::Done {
+            self.recorded = fetched.1.clone();
+        }
         true
     }
 
@@ -147,18 +156,26 @@ impl Orders {
         self.lost = lost;
         let recovery = (!self.lost.is_empty() || contents.is_being_refilled())
             .then(|| Recovery { home: self.home.clone(), remembered: ahead });
-        let is_in_doubt = if needs_ledger { !is_done } else { !has_tried };
+        if needs_ledger && is_done && recovery.is_none() && contents.damage.is_empty() {
+            self.note_check(session, &contents);
+        }
+        let is_in_doubt = !has_tried || needs_ledger && self.fetch == Fetch::Failing;
         (!(is_in_doubt && has_no_model)).then_some(Corrected { contents, unrecorded, recovery })
+    }
+
+    fn note_check(&mut self, session: &Arc<Session>, contents: &Contents) {
+        let is_new = |now: &CheckedTerm| !self.noted.is_some_and(|it| it.covers(*now));
+        if let Some(checked) = CheckedTerm::of(contents).filter(is_new) {
+            let session = session.clone();
+            tokio::spawn(async move { checked.note(&*session.store, session.me.kind).await });
+            self.noted = Some(checked);
+        }
     }
 }
 
-/// Tries until it has read the ledger or the receiver is dropped. Its first failure is sent as `Some(None)`.
-fn fetch(
-    session: Arc<Session>,
-    snapshot: Snapshot,
-    is_running: bool,
-) -> watch::Receiver<Option<Option<Recorded>>> {
-    let (sender, receiver) = watch::channel(None);
+/// Tries until it has read the ledger or the receiver is dropped.
+fn fetch(session: Arc<Session>, snapshot: Snapshot, is_running: bool) -> watch::Receiver<Fetched> {
+    let (sender, receiver) = watch::channel(Fetched::default());
     tokio::spawn(async move {
         let (contents, mut backoff) = (Contents::of(&snapshot), Backoff::default());
         let (key, spread) = (contents.key.as_ref()?, session.layout().spread());
@@ -166,20 +183,27 @@ fn fetch(
         // All of a fleet's nodes reconnect at once.
         sleep(spread.mul_f64(rand::random_range(0.0..2.0)) * u32::from(is_running)).await;
         while !sender.is_closed() {
-            let patience =
-                if sender.borrow().is_none() { FIRST_TIME_TO_READ } else { TIME_TO_READ };
+            let last = sender.borrow().0;
+            let patience = if last == Fetch::UnderWay { FIRST_TIME_TO_READ } else { TIME_TO_READ };
             let mut ledger = Ledger::new(location, fleet, &contents, patience);
             let read = ledger.read(key, &contents).await;
+            let is_needless = read.is_err()
+                && !is_running
+                && CheckedTerm::of(&contents)?.is_noted(&*session.store).await.unwrap_or(false);
             let read = read.and_then(|it| ledger.check_not_replaced(&it, &contents).map(|()| it));
-            let (is_first, is_read) = (sender.borrow().is_none(), read.is_ok());
-            if is_first || is_read {
-                let read = read.inspect_err(|error| {
+            let now = match &read {
+                Ok(_) => Fetch::Done,
+                Err(_) if is_needless => Fetch::Needless,
+                Err(_) => Fetch::Failing,
+            };
+            if now != last {
+                if let Err(error) = &read {
                     tracing::warn!("cannot tell yet whether etcd has lost orders: {error:#}");
-                });
-                sender.send_replace(Some(read.ok()));
+                }
+                sender.send_replace((now, read.unwrap_or_default()));
                 session.reread.notify_one();
             }
-            if is_read {
+            if now == Fetch::Done {
                 break;
             }
             sleep(backoff.next_in_fleet(spread)).await;
