@@ -284,3 +284,26 @@ def test_a_trial_of_a_backup_from_before_a_move_leaves_the_live_orders_alone(nod
     nodes.run("sync", "--restored", on_spare)
     nodes.run("deploy", DEMO_BUNDLE, moved, on_spare)
     assert live.read_bytes() == before
+
+
+def clone_of_the_disk(nodes) -> str:
+    keep_disk(nodes)
+    clone = Etcd(nodes.folder / "clone")
+    shutil.copytree(nodes.folder / "old-disk", clone.data)
+    return f"--store={nodes.enter_context(clone).address}"
+
+
+def test_an_order_on_a_copy_of_etcds_disk_does_not_reach_the_live_fleet(nodes):
+    stored(nodes, DEMO_BUNDLE)
+    before, on_clone = ledger_of(nodes).read_bytes(), clone_of_the_disk(nodes)
+    for order in [["deploy", SECOND], ["undeploy", "fashion", "--force"]]:
+        assert "a copy of its disk" in nodes.run(*order, on_clone, check=False).stderr
+    assert ledger_of(nodes).read_bytes() == before
+
+
+def test_an_etcd_that_has_moved_with_its_disk_gets_its_orders_when_it_is_told_to(nodes):
+    stored(nodes, DEMO_BUNDLE)
+    moved = clone_of_the_disk(nodes)
+    refused = nodes.run("deploy", SECOND, moved, check=False)
+    nodes.run("sync", moved, "--from", re.search(r"--from (\w+)", refused.stderr)[1])
+    nodes.run("deploy", SECOND, moved)

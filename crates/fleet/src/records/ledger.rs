@@ -20,7 +20,7 @@ use super::order::{Clusters, Order};
 use super::store_key::{Signed, Signer, StoreId, StoreKey};
 use crate::backoff::jittered;
 use crate::bundles::{self, SmallFiles};
-use crate::store::Election;
+use crate::store::{Election, Store};
 
 const MOST_SWAPS: u32 = 20;
 const SWAP_AGAIN_AFTER: Duration = Duration::from_millis(30);
@@ -77,9 +77,12 @@ pub struct Sighting {
     election: Election,
     /// The serial that an order would have had then.
     at: u64,
-    /// As in [`Store::addresses`](crate::store::Store::addresses).
+    /// As in [`Store::addresses`].
     #[serde(default)]
     pub addresses: BTreeSet<String>,
+    /// As in [`Store::advertised`].
+    #[serde(default)]
+    advertised: BTreeSet<String>,
 }
 
 /// Lies in a bundle store that has some of a fleet's bundles and not its ledger. It only ever makes a
@@ -97,7 +100,7 @@ struct Signpost {
 #[derive(Clone)]
 pub struct Ledger {
     pub location: String,
-    /// As in [`Store::fleet_name`](crate::store::Store::fleet_name).
+    /// As in [`Store::fleet_name`].
     fleet: String,
     /// For each call to the bundle store.
     pub patience: Duration,
@@ -275,6 +278,35 @@ impl Ledger {
                  those orders instead, run `tailcut sync --from {}`",
                 self.location,
                 hex::encode(store)
+            ))
+        );
+        Ok(())
+    }
+
+    /// Fails if our etcd runs on a copy of the owner's disk, which has the owner's cluster id. Another
+    /// name for one etcd changes only where we reach it, and new members only what they advertise.
+    pub async fn check_not_cloned(&self, store: &dyn Store, id: StoreId) -> Result<()> {
+        // A damaged alias is written anew by the next order.
+        let Ok(Some(seen)) = self.find(Alias::OnEtcd(self.etcd.cluster)).await else {
+            return Ok(());
+        };
+        let differ = |theirs: &BTreeSet<String>, ours: BTreeSet<String>| {
+            !theirs.is_empty() && !ours.is_empty() && theirs.is_disjoint(&ours)
+        };
+        let is_clone = seen.store == id
+            && self.claim.is_none_or(|it| it.at <= seen.at)
+            && differ(&seen.addresses, store.addresses())
+            && differ(&seen.advertised, store.advertised().await);
+        ensure!(
+            !is_clone,
+            LedgerError::Untrusted(format!(
+                "the orders in `{}` were given on an etcd at {}, so this one is a copy of its disk, or \
+                 has moved\n\
+                 hint: to make a copy a fleet of its own, run `tailcut sync --restored`; if etcd has \
+                 moved, run `tailcut sync --from {}`",
+                self.location,
+                Vec::from_iter(seen.advertised).join(", "),
+                hex::encode(id)
             ))
         );
         Ok(())
@@ -463,14 +495,10 @@ impl Ledger {
     }
 
     /// Lets the store be [found](Self::find) after a wipe. That also shows that we may write here.
-    pub async fn name(
-        &self,
-        key: &StoreKey,
-        signer: &Signer,
-        addresses: BTreeSet<String>,
-    ) -> Result<()> {
+    pub async fn name(&self, key: &StoreKey, signer: &Signer, store: &dyn Store) -> Result<()> {
+        let (addresses, advertised) = (store.addresses(), store.advertised().await);
         let (election, at) = (self.etcd, key.clone().after(0).order - 1);
-        let sighting = Sighting { store: key.id(), election, at, addresses };
+        let sighting = Sighting { store: key.id(), election, at, addresses, advertised };
         let json = Checksum::FIELD.write(&Signed::new(&sighting, signer)?)?;
         self.call("write", async |files| {
             for alias in [Alias::OnEtcd(election.cluster), Alias::Latest] {

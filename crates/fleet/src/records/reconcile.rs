@@ -86,6 +86,7 @@ impl<'a> Reconciler<'a> {
                 read => read?,
             };
             ledger.check_owner(&recorded, key.id())?;
+            ledger.check_not_cloned(self.store, key.id()).await?;
             // The ledger was read first, so an order that it has and etcd lacks is not merely new.
             let now = loop {
                 let mut now = self.read().await?;
@@ -277,7 +278,7 @@ impl<'a> Reconciler<'a> {
                 ledger.record(&key, &signer, &Vec::from_iter(contents.orders())).await?;
             let has_new_owner = recorded.owner() != contents.election.map(|it| it.cluster);
             if self.is_command || has_new_owner || old.is_none_or(|it| it.refills) {
-                ledger.name(&key, &signer, self.store.addresses()).await?;
+                ledger.name(&key, &signer, self.store).await?;
             }
             anyhow::Ok(has_written)
         };

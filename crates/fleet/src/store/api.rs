@@ -200,6 +200,11 @@ pub trait Store: Send + Sync {
         BTreeSet::new()
     }
 
+    /// Where etcd's members say that clients reach them. Empty if that cannot be read.
+    async fn advertised(&self) -> BTreeSet<String> {
+        BTreeSet::new()
+    }
+
     /// What gives us the right to write, if nodes that can read lack it.
     fn admin_token(&self) -> Option<&str> {
         None

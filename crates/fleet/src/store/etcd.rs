@@ -353,6 +353,10 @@ impl Store for Etcd {
         self.connection.endpoints().iter().map(in_full).collect()
     }
 
+    async fn advertised(&self) -> BTreeSet<String> {
+        self.connection.members().await.into_iter().collect()
+    }
+
     fn admin_token(&self) -> Option<&str> {
         self.connection.admin_token()
     }

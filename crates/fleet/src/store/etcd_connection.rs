@@ -231,7 +231,7 @@ impl Connection {
     }
 
     /// Where the members say that they are. The address may name only some, or a balancer.
-    async fn members(&self) -> Vec<String> {
+    pub async fn members(&self) -> Vec<String> {
         let reply = self.call(|mut client| async move { client.member_list().await }).await;
         let members = reply.iter().flat_map(|reply| reply.members());
         let urls = members.filter_map(|member| member.client_urls().first()?.split_once("://"));

@@ -82,6 +82,7 @@ async fn reconcile(store: &dyn Store, fleet: &str, patience: Duration) -> Result
         let mut ledger = Ledger::new(location, fleet, &contents, patience);
         let recorded = ledger.read(key, &contents).await?;
         ledger.check_owner(&recorded, key.id())?;
+        ledger.check_not_cloned(store, key.id()).await?;
         let lifts = signer.map(|it| Signed::new(&lifts, &it)).transpose()?.or(old.lifts);
         if files.swap(&name, stored, Checksum::FIELD.write(&File { list, lifts })?.into()).await? {
             return Ok(());
