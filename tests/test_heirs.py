@@ -12,9 +12,10 @@ from open_bugs import final_check, open_bug
 from test_commands import models
 from test_ledger_homes import NEW_TOKEN, ledger_of, spare_from_the_backup, stored, versions
 from test_lost_fences import fence_a_machine_and_stop
-from test_lost_orders import keep_disk, on_empty_etcd, put_disk_back
+from test_lost_orders import keep_disk, on_empty_etcd, on_etcd, put_disk_back
 from test_upgrade import RELEASE_0_6
-from wrong_servers import fences
+from test_withdrawals import answer
+from wrong_servers import fences, status
 
 
 def sync(nodes, *flags, check=True):
@@ -307,3 +308,42 @@ def test_an_etcd_that_has_moved_with_its_disk_gets_its_orders_when_it_is_told_to
     refused = nodes.run("deploy", SECOND, moved, check=False)
     nodes.run("sync", moved, "--from", re.search(r"--from (\w+)", refused.stderr)[1])
     nodes.run("deploy", SECOND, moved)
+
+
+def test_running_nodes_do_not_go_back_to_the_disk_from_before_a_restore(nodes, images):
+    """The restore has no file of orders, and so draws another id."""
+    _, fleet = on_etcd(nodes)
+    nodes.etcd.back_up()
+    nodes.run("rollout", "start", "2", "--hold-s=0")
+    keep_disk(nodes)
+    away = (ledger := ledger_of(nodes)).rename(nodes.folder / "away")
+    nodes.etcd.lose_data(NEW_TOKEN)
+    nodes.run("sync", "--restored")
+    away.rename(ledger)
+    wait_until(lambda: answer(fleet, images[:1]) == "1", "the backup's version")
+    put_disk_back(nodes)
+
+    def have_all_read_it():
+        listed = status(nodes)["nodes"]
+        return all(it.get("foreign") for it in listed) and len(listed) == 2
+
+    wait_until(have_all_read_it, "the nodes to decline the old store")
+    assert answer(fleet, images[:1]) == "1"
+    nodes.run("sync", "--restored")
+    wait_until(lambda: answer(fleet, images[:1]) == "2", "the chosen store's version")
+
+
+def test_a_restore_of_a_folder_ends_a_model_that_came_later(nodes):
+    def holders_of_other():
+        return sum("other" in it["epochs"] for it in status(nodes)["nodes"])
+
+    nodes.run("deploy", DEMO_BUNDLE)
+    nodes.server().ready()
+    shutil.copytree(store := nodes.folder / "store", backup := nodes.folder / "backup")
+    nodes.run("deploy", copy_of(DEMO_BUNDLE, nodes.folder / "other", model="other"))
+    wait_until(holders_of_other, "the later model")
+    for section in ["models", "settings", "lasting"]:
+        (store / section / "other").unlink(missing_ok=True)
+        shutil.copytree(backup / section, store / section, dirs_exist_ok=True)
+    nodes.run("sync", "--restored")
+    wait_until(lambda: not holders_of_other(), "the server to drop it")

@@ -6,7 +6,7 @@ use hex::FromHex;
 use super::common::block_on;
 use super::durable::{catch_up, follow_bundles};
 use crate::records::{
-    Contents, FenceList, Ledger, LedgerError, Reconciled, Reconciler, StoreId, precedents,
+    Contents, FenceList, Ledger, LedgerError, Reconciled, Reconciler, Restore, StoreId, precedents,
 };
 use crate::store::StoreArgs;
 use crate::withdrawal::LOST_NODES;
@@ -35,6 +35,9 @@ pub struct Args {
 pub fn run(args: Args) -> Result<()> {
     let (store, location) = (args.store.address().open_existing()?, args.store.bundle_store()?);
     if store.fleet_name().is_none() {
+        if args.restored {
+            block_on(Restore::record(&*store))?;
+        }
         println!("a store in a folder keeps no second copy of its orders");
         return Ok(());
     }

@@ -172,7 +172,11 @@ impl View {
             }
             let origin = self.store.map(|store| (name.clone(), store));
             let is_back = origin.as_ref().is_some_and(|it| self.former_origins.contains(it));
-            let follows = is_back || !self.is_foreign(name) || self.is_continued_by(model, fresh);
+            // We left that store by a restore, so it is back by an old disk, unless an operator says more.
+            let follows = match is_back && fresh.chosen_at() < self.restored_at {
+                true => !self.is_foreign(name) || self.is_ordered_since_restore(name, fresh),
+                false => is_back || !self.is_foreign(name) || self.is_continued_by(model, fresh),
+            };
             let ours = self.models.get(name);
             if follows || ours.is_some_and(|it| fresh.renames(it, it.default_name())) {
                 let ranked = ours.filter(|_| !follows || fresh.unranked.contains(name));
@@ -220,6 +224,10 @@ impl View {
             || fresh.metadata.rank_of(model).is_some();
         let is_whole = |it| fresh.settings.contains_key(it) && !fresh.unranked.contains(it);
         !has_trace && !self.is_foreign(model) && fresh.models.keys().any(is_whole)
+    }
+
+    fn is_ordered_since_restore(&self, model: &str, fresh: &Contents) -> bool {
+        fresh.metadata.is_imposed(model) && fresh.serials_of(model).latest() > self.restored_at
     }
 
     /// Whether to follow another store's record of a model changes only what an order has asked for.

@@ -13,7 +13,7 @@ use super::order::{Order, Serials};
 use super::settings::Settings;
 use super::step::Stored;
 use super::store_key::{Signed, StoreId, StoreKey};
-use crate::store::{Election, Snapshot, Store};
+use crate::store::{Election, Section, Snapshot, Store};
 
 /// Where the [ledger](super::Ledger) is. It lies in the section `lasting`.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -36,6 +36,22 @@ pub(crate) struct LedgerKey {
 
 impl LedgerKey {
     pub const KEY: &str = "ledger";
+}
+
+/// What a store in a folder has in place of [`LedgerKey::restored_at`].
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Restore {
+    at: u64,
+}
+
+impl Restore {
+    const KEY: &str = "restored";
+
+    pub async fn record(store: &dyn Store) -> Result<()> {
+        let at = Contents::read(store).await?.key.unwrap_or_default().after(0).order;
+        let json = Checksum::FIELD.write(&Self { at })?;
+        store.write_if(&[], &[(Section::Metadata, Self::KEY, Some(&json))]).await.map(drop)
+    }
 }
 
 /// Gives the ledger to a cluster of etcd, unless another has recorded an order since.
@@ -67,6 +83,7 @@ pub(crate) struct Contents {
     /// A store has none until a command has written to it.
     pub key: Option<StoreKey>,
     pub election: Option<Election>,
+    restore: Restore,
     /// A folder has none of these three.
     pub ledger: Option<LedgerKey>,
     /// By model, the [summary](Order::summary) of its latest order.
@@ -102,6 +119,8 @@ impl Contents {
         all.metadata.rank_all(&mut all.models);
         all.models.values_mut().for_each(|model| all.metadata.restore_answers(model));
         all.ledger = snapshot.metadata.get(LedgerKey::KEY).and_then(|it| Checksum::FIELD.read(it));
+        let restore = snapshot.metadata.get(Restore::KEY).and_then(|it| Checksum::FIELD.read(it));
+        all.restore = restore.unwrap_or_default();
         let summaries = snapshot.metadata.iter().filter_map(|(key, json)| {
             Some((key.strip_prefix(Order::KEYS)?.into(), Checksum::FIELD.read(json)?))
         });
@@ -161,7 +180,13 @@ impl Contents {
 
     /// As in [`LedgerKey::restored_at`].
     pub fn restored_at(&self) -> u64 {
-        self.ledger.as_ref().map_or(0, |it| it.restored_at)
+        self.ledger.as_ref().map_or(self.restore.at, |it| it.restored_at)
+    }
+
+    /// The serial of the last restore or [`Claim`], by which an operator chose this store.
+    pub fn chosen_at(&self) -> u64 {
+        let claimed_at = self.ledger.as_ref().and_then(|it| it.claim).map_or(0, |it| it.at);
+        self.restored_at().max(claimed_at)
     }
 
     /// Whether it is an etcd that is new or was wiped, and has had no deploy since.

@@ -29,7 +29,7 @@ mod store_key;
 mod transaction;
 
 pub(crate) use command_memory::{CommandMemory, OrdersLost};
-pub(crate) use contents::Contents;
+pub(crate) use contents::{Contents, Restore};
 pub use counts::{Counts, Period, Tally};
 pub use epoch::{Announcement, AnswersId, Bundles, GRACE, LeaseState, Reproduced};
 pub(crate) use epoch::{Confirmed, Epoch, Number, Terms, VOTE_TERM, Vouched};
