@@ -13,7 +13,7 @@ from tritonclient.utils import InferenceServerException
 from fleets import SECOND, TAILCUT, copy_of, frozen, wait_until
 from open_bugs import final_check, open_bug
 from processes import with_descendants
-from secured import Secured
+from secured import ROLES, Secured
 from test_trials import failing_on_trousers
 from test_upgrade import RELEASE_0_6, previous  # noqa: F401
 
@@ -444,3 +444,19 @@ def test_a_restore_brings_back_no_admin_token_that_was_replaced(tmp_path):
         put_the_backup_back(fleet)
         done = fleet.run(*order, TAILCUT_ADMIN_TOKEN=fleet.admin_token)
         final_check("authentication failed" in done.stderr, done.stdout)
+
+
+def test_an_undeploy_on_an_etcd_that_is_still_empty_after_a_wipe_is_not_confirmed(tmp_path):
+    with ExitStack() as stack:
+        fleet = Secured(tmp_path, stack)
+        del fleet.environment["TAILCUT_BUNDLE_STORE"]
+        fleet.etcd.kill()
+        fleet.etcd.wait()
+        fleet.shell("rm -r default.etcd")
+        fleet.start_etcd()
+        fleet.shell(ROLES)
+        wait_until(lambda: len(serving(fleet)) == 6, "the nodes")
+        order = ["undeploy", "fashion", "--force"]
+        done = fleet.run(TAILCUT, *order, *OPERATOR, TAILCUT_ADMIN_TOKEN=fleet.admin_token)
+        assert done.returncode and "etcd was wiped" in done.stderr
+        fleet.admin(*order, "--forget-absent")

@@ -110,6 +110,11 @@ pub struct Unconfirmed {
 }
 
 impl Unconfirmed {
+    /// For a wipe that etcd has no note of, as it has none until it is refilled.
+    pub fn after_a_wipe(self, was_wiped: bool) -> Self {
+        Self { has_unknown: self.has_unknown || was_wiped, ..self }
+    }
+
     /// Of those that may still be answering against it.
     pub fn names(&self) -> Option<String> {
         let names = |kind| warnings::names_of(self.answering.iter().filter(|it| it.kind == kind));

@@ -8,7 +8,7 @@ use super::common::{
 use super::durable::{self, IfDown};
 use super::interface::Interfaces;
 use super::standby;
-use crate::records::{Defaults, Model, Report, Settings, Transaction};
+use crate::records::{Contents, Defaults, Model, Report, Settings, Transaction};
 use crate::status::{ModelStatus, warnings};
 use crate::store::{Store, StoreArgs};
 use crate::withdrawal::Ended;
@@ -42,9 +42,11 @@ pub fn run(args: Args) -> Result<()> {
         None => (&*args.target, Ended::Versions),
     };
     let undeploy = async {
+        // A blank etcd has something to undeploy only if it was wiped.
+        let was_wiped = Contents::read(&*store).await?.is_blank() && !args.absent.forget_absent;
         args.apply(&*store).await?;
         let unconfirmed = args.absent.confirm(&*store, &args.store, model, ended).await?;
-        unconfirmed.ensure_none(FROM_WITHDRAWN)
+        unconfirmed.after_a_wipe(was_wiped).ensure_none(FROM_WITHDRAWN)
     };
     let undeploy = durable::run(&*store, &args.store, IfDown::ActAndFail, undeploy);
     standby::behind(&*store, &args.store, Some(model), false, undeploy)?;
