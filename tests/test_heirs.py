@@ -15,7 +15,7 @@ from test_lost_fences import fence_a_machine_and_stop
 from test_lost_orders import keep_disk, on_empty_etcd, on_etcd, put_disk_back
 from test_upgrade import RELEASE_0_6
 from test_withdrawals import answer
-from wrong_servers import fences, status
+from wrong_servers import fences, kill, status, stop
 
 
 def sync(nodes, *flags, check=True):
@@ -347,3 +347,32 @@ def test_a_restore_of_a_folder_ends_a_model_that_came_later(nodes):
         shutil.copytree(backup / section, store / section, dirs_exist_ok=True)
     nodes.run("sync", "--restored")
     wait_until(lambda: not holders_of_other(), "the server to drop it")
+
+
+def move_from_a_machine_that_lacks_the_old_place(nodes):
+    """etcd then has its disk from before that, and from before version 2 was undeployed."""
+    keep_disk(nodes)
+    shutil.copytree(first := nodes.folder / "bundles", nodes.folder / "copy")
+    away = first.rename(nodes.folder / "away")
+    for bundle in [DEMO_BUNDLE, SECOND]:
+        nodes.run("deploy", bundle, f"--bundle-store={nodes.folder}/copy")
+    nodes.run("undeploy", "fashion/2")
+    assert "could not be told" in nodes.run("sync").stderr
+    away.rename(first)
+
+
+def test_a_frontend_tells_the_bundle_store_that_a_move_could_not_reach(nodes):
+    server, frontend = on_etcd(nodes)
+    move_from_a_machine_that_lacks_the_old_place(nodes)
+    wait_until(lambda: "moved_to" in ledger_of(nodes).read_text(), "the forward")
+    stop(server), kill(frontend)
+    put_disk_back(nodes)
+    assert versions(nodes) == "1"
+
+
+@open_bug("nothing that an old disk leads to can be written")
+def test_an_old_disk_follows_a_move_that_never_reached_the_old_place(nodes):
+    stored(nodes, DEMO_BUNDLE, SECOND)
+    move_from_a_machine_that_lacks_the_old_place(nodes)
+    put_disk_back(nodes)
+    final_check(versions(nodes) == "1", versions(nodes))

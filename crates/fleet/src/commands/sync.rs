@@ -57,7 +57,13 @@ pub fn run(args: Args) -> Result<()> {
                  orders were left as they are, and this is now a fleet of its own"
             );
         }
-        let ledger = catch_up_or_begin_anew(&reconciler).await?.ledger;
+        let Reconciled { ledger, left, .. } = catch_up_or_begin_anew(&reconciler).await?;
+        if let Some(left) = left {
+            eprintln!(
+                "warning: `{left}` could not be told that the orders have left it, so an old disk of \
+                 etcd would go by those there; unless it is gone, run this where it is in reach"
+            );
+        }
         let now = Contents::read(&*store).await?;
         let Some((ledger, key)) = ledger.zip(now.key.as_ref()) else {
             bail!(

@@ -252,9 +252,14 @@ pub async fn reconcile(context: Arc<Context>, bundle_store: Option<String>) {
         reconciler.store_id = home.as_ref().map(|it| it.0.id());
         (reconciler.remembered, reconciler.is_command) = (remembered, false);
         match reconciler.run().await {
-            Ok(done) => done.recovered.iter().for_each(|model| {
-                tracing::info!(model, "put the orders back that etcd had lost");
-            }),
+            Ok(done) => {
+                for model in done.recovered {
+                    tracing::info!(model, "put the orders back that etcd had lost");
+                }
+                if is_first && done.left.is_some() {
+                    retry_after = RECORD_EVERY;
+                }
+            }
             Err(error) => {
                 tracing::debug!("cannot bring etcd and the bundle store into step: {error:#}");
                 let soon = backoff.next_in_fleet(layout.spread());

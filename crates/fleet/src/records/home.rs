@@ -78,6 +78,7 @@ impl Reconciler<'_> {
                 claim: Some(Claim::of(contents, key.order)),
                 restored_at: key.order,
                 has_lost_nodes: contents.has_lost_nodes(),
+                left: contents.ledger.as_ref().and_then(|it| it.left.clone()).filter(|_| !is_copy),
                 ..LedgerKey::default()
             };
             if self.write_keys(&now, &key, Some(&restored)).await? {

@@ -40,6 +40,8 @@ pub struct Reconciled {
     pub recovered: BTreeSet<String>,
     /// `None` for a folder, and until the store has a bundle store.
     pub ledger: Option<Ledger>,
+    /// As in [`LedgerKey::left`].
+    pub left: Option<String>,
 }
 
 /// One reading of etcd, on which a write may depend.
@@ -75,7 +77,7 @@ impl<'a> Reconciler<'a> {
         let mut recovered = BTreeSet::new();
         loop {
             let Some((first, mut ledger)) = self.find_ledger().await? else {
-                return Ok(Reconciled { recovered, ledger: None });
+                return Ok(Reconciled { recovered, ..Reconciled::default() });
             };
             let key = first.key.clone().unwrap_or_default();
             let recorded = match ledger.read(&key, &first).await {
@@ -104,7 +106,8 @@ impl<'a> Reconciler<'a> {
                 }
             };
             if !self.records || self.record(&now, &ledger, &recorded).await? {
-                return Ok(Reconciled { recovered, ledger: Some(ledger) });
+                let left = now.contents.ledger.and_then(|it| it.left);
+                return Ok(Reconciled { recovered, ledger: Some(ledger), left });
             }
         }
     }
@@ -285,7 +288,7 @@ impl<'a> Reconciler<'a> {
         let stored = stored.await;
         let location = ledger.location.clone();
         let mut wanted = LedgerKey { location, refills: false, ..old.cloned().unwrap_or_default() };
-        if self.is_command && self.forward(contents, &wanted, &signer).await {
+        if self.forward(contents, &wanted, &signer).await {
             wanted.left = None;
         }
         // A refill has ended though we cannot write, but no ledger has begun.
