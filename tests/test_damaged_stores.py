@@ -36,16 +36,18 @@ def test_a_damaged_record_brings_back_no_version(nodes, images, tmp_path):
     wait_until(lambda: answer(fleet, images[:1]) == "1", "the repair")
 
 
-def test_a_frontend_does_not_start_on_a_damaged_list_of_fences(nodes):
+def test_a_running_frontend_mends_a_damaged_list_of_fences_and_no_new_one_starts_on_it(nodes):
     nodes.run("deploy", DEMO_BUNDLE)
     start(nodes, "bad", Meddler(by=99))
     start_sound(nodes, 4)
     first = nodes.frontend()
     ask_until(lambda: fences(nodes), "a fence", first)
-    sound = flip_after(path := nodes.folder / "store/suspects/fences", b'"machine":"')
-    assert "list of fences is damaged" in nodes.run("status").stdout
+    flip_after(path := nodes.folder / "store/suspects/fences", b'"machine":"')
     assert "wrong" not in ask(first, times=10)
+    wait_until(lambda: list(fences(nodes)) == ["bad"], "the running frontend to write it again")
     kill(first)
+    sound = flip_after(path, b'"machine":"')
+    assert "list of fences is damaged" in nodes.run("status").stdout
 
     late = nodes.start("frontend", "--http=127.0.0.1:0", "--grpc=127.0.0.1:0", "--name=late")
     wait_until(lambda: "list of fences is damaged" in late.log.read_text(), "its complaint")

@@ -3,7 +3,7 @@
 import shutil
 
 from etcd import Etcd
-from fleets import DEMO_BUNDLE, SECOND, TAILCUT, copy_of, digest_of, wait_until
+from fleets import DEMO_BUNDLE, SECOND, TAILCUT, copy_of, digest_of, frozen, wait_until
 from test_damaged_stores import flip_after
 from test_disputes import two_that_differ
 
@@ -69,12 +69,13 @@ def test_a_damaged_value_fails_it_and_a_stray_file_does_not(nodes):
     for bundle in [DEMO_BUNDLE, copy_of(SECOND, nodes.folder / "bags", model="bags")]:
         nodes.run("deploy", bundle)
     nodes.server().ready()
-    nodes.frontend()
+    frontend = nodes.frontend()
     record = nodes.folder / "store/models/bags"
     shutil.copy(record, record.with_suffix(".bak"))
     wait_until(lambda: not complaint(nodes), "a sound fleet")
     sound = flip_after(record, b'"current":"')
     assert "the store is damaged" in complaint(nodes)
     record.write_bytes(sound)
-    (nodes.folder / "store/suspects/fences").write_text("\n{")
-    assert "the store is damaged" in complaint(nodes)
+    with frozen(*frontend.pids("frontends")):
+        (nodes.folder / "store/suspects/fences").write_text("\n{")
+        assert "the store is damaged" in complaint(nodes)

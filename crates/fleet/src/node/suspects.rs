@@ -80,6 +80,12 @@ pub async fn follow(context: Arc<Context>, known: watch::Sender<Option<Known>>) 
         if let (Err(error), false) = (&stored, has_told) {
             tracing::error!("{error:#}");
         }
+        if let (Err(_), Some(last)) = (&stored, &last)
+            && last.whole.mend(&**store).await.is_err()
+        {
+            sleep(RETRY_AFTER).await;
+            continue;
+        }
         if let Ok(stored) = stored {
             let mut whole = stored.clone();
             whole.lift(&Lifts::parse(lifts.borrow_and_update().get(Lifts::KEY)));

@@ -127,9 +127,9 @@ impl FenceList {
     /// `entries` are those of [`Section::Suspects`].
     pub fn parse(entries: &Entries) -> Result<Self> {
         entries.get(KEY).map_or(Some(Self::default()), |json| Checksum::FIELD.read(json)).context(
-            "the store's list of fences is damaged, so a frontend that starts serves nothing; \
-             restore the key `suspects/fences`, or stop the fenced servers and delete it, and \
-             running frontends will write again what they remember",
+            "the store's list of fences is damaged, so a frontend that starts serves nothing \
+             until a running one has written it again; if none runs, restore the key \
+             `suspects/fences`, or stop the fenced servers and delete it",
         )
     }
 
@@ -147,6 +147,16 @@ impl FenceList {
                 return Ok(result);
             }
         }
+    }
+
+    /// Writes this in the place of a list that is damaged.
+    pub async fn mend(&self, store: &dyn Store) -> Result<()> {
+        let entries = store.list_some(Section::Suspects, KEY, 1).await?;
+        if Self::parse(&entries).is_err() {
+            let damaged = entries.get(KEY).map(String::as_str);
+            store.swap(Section::Suspects, KEY, damaged, &Checksum::FIELD.write(self)?).await?;
+        }
+        Ok(())
     }
 
     /// How many more servers may be fenced. One that is fenced and away counts, as it may come back.
