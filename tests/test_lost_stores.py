@@ -168,7 +168,8 @@ def test_nor_does_a_canary_of_which_one_older_server_lacks_another_model(
 def test_older_servers_that_could_not_fetch_the_only_version_are_not_against_it(nodes, oldest):  # noqa: F811
     nodes.run("deploy", one := copy_of(DEMO_BUNDLE, nodes.folder / "1"))
     nodes.server().ready()
-    shutil.rmtree(nodes.folder / "store/bundles" / digest_of(one))
+    # The server may be writing its precedent there.
+    (nodes.folder / "store/bundles" / digest_of(one)).rename(nodes.folder / "lost")
     for name in "ab":
         own_cache = f"--cache={nodes.folder}/{name}"
         nodes.start("server", "--listen=127.0.0.1:0", own_cache, program=oldest)
