@@ -57,6 +57,54 @@ def test_a_request_overtakes_a_longer_upload(start_fleet, images, long, short):
     assert_overtakes(fleet, *bodies, most_bytes, lambda proxy: counter(proxy.http, PROXY_REQUESTS))
 
 
+@pytest.mark.parametrize(("count", "size"), [(1, 3_000_000), (200, 10_000), (40, 50_000)])
+def test_a_backfill_leaves_little_ahead_of_a_live_query_in_a_deep_buffer(
+    start_fleet, images, count, size
+):
+    fleet = start_fleet(policy="plain", read_timeout_ms=600_000)
+    held, is_holding, is_released = bytearray(), threading.Event(), threading.Event()
+    lock, sinks = threading.Lock(), []
+
+    class Deep(Link):
+        """It takes all that it is sent, and passes none of that on until it is released."""
+
+        def pass_on(self, source, sink):
+            sinks.extend([sink] * (source is self.request))
+            with suppress(OSError):
+                while data := source.recv(1 << 16):
+                    with lock:
+                        if sink in sinks and is_holding.is_set() and not is_released.is_set():
+                            held.extend(data)
+                        else:
+                            sink.sendall(data)
+
+    with (
+        Flipper(fleet.http, Deep) as link,
+        running_proxy([f"127.0.0.1:{link.server_address[1]}"], "--patience=0") as proxy,
+        ThreadPoolExecutor(count + 1) as pool,
+    ):
+        wait_until(lambda: request(proxy, "/v2/health/ready", method="GET")[0] == 200, "a link")
+        is_holding.set()
+        before = counter(proxy.http, PROXY_REQUESTS)
+        body = padded(images, size, {"priority": "background"})
+        backfill = [pool.submit(request, proxy, INFER, body) for _ in range(count)]
+        wait_until(lambda: counter(proxy.http, PROXY_REQUESTS) >= before + count, "the backfill")
+        # With a pace this has room of its own. Without one, it is behind all that the proxy wrote.
+        live = json_request(images[:1], {"timeout": 900_000}) | {"id": "the live one"}
+
+        def has_left() -> bool:
+            request(proxy, INFER, live)
+            return b"the live one" in held
+
+        wait_until(has_left, "a live query to leave")
+        with lock:
+            ahead = held.index(b"the live one")
+            sinks[-1].sendall(held)
+            is_released.set()
+        assert ahead < 150_000
+        assert [it.result()[0] for it in backfill] == [200] * count
+
+
 def test_a_short_answer_overtakes_the_first_long_one(start_fleet, images):
     fleet = start_fleet(policy="plain", deadline_ms=20_000, max_batch=2048)
     bodies = MANY_PIXELS, padded(images, 0, PATIENT)

@@ -17,8 +17,8 @@ use tailcut_transport::Io;
 use tailcut_transport::error::Error;
 use tailcut_transport::memory::Memory;
 use tailcut_transport::relay::{
-    self, CHECKSUMS, FromProxy, Message, NEEDS_TOKENS, PIECES, PROTOCOL, Part, Reader, RequestHead,
-    ResponseHead, ToProxy, malformed,
+    self, CHECKSUMS, FromProxy, MARKS, Message, NEEDS_TOKENS, PIECES, PROTOCOL, Pace, Part, Reader,
+    RequestHead, ResponseHead, ToProxy, malformed,
 };
 use tailcut_transport::runtime::{Owned, handshakes};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -96,10 +96,13 @@ pub async fn run(
     let agreement = upgrade(&mut socket, address).await?;
     dialing.heard_of_tokens.fetch_or(agreement.contains(NEEDS_TOKENS), Relaxed);
     let ((reader, writer), has_markers) = (tokio::io::split(socket), agreement.contains(PIECES));
+    let pace = Pace::default();
+    let marked = agreement.contains(MARKS).then_some((&pace, FromProxy::Mark));
     let reading = async {
         let (mut reader, mut unfinished) = (Reader::new(reader, has_markers), Vec::new());
         loop {
             match reader.next().await? {
+                Part::Head(ToProxy::Echo, 0) => pace.echoed(Instant::now()),
                 Part::Head(head, 0) => hear(head, Ok(Bytes::new()))?,
                 Part::Head(head, length) => {
                     let body = match head {
@@ -126,7 +129,7 @@ pub async fn run(
         biased;
         never = tuning => match never {},
         read = reading => read,
-        written = relay::write_all(writer, has_markers, outgoing, before_body) => written,
+        written = relay::write_all(writer, has_markers, marked, outgoing, before_body) => written,
     }
 }
 
@@ -148,7 +151,7 @@ async fn check_for_tokens(mut socket: impl Io, host: &str) -> io::Result<()> {
 async fn upgrade(socket: &mut impl Io, host: &str) -> io::Result<String> {
     let request = format!(
         "GET /v2/health/live HTTP/1.1\r\nhost: {host}\r\nconnection: upgrade\r\n\
-         upgrade: {PROTOCOL}\r\n{CHECKSUMS}: yes\r\n{PIECES}: yes\r\n\r\n"
+         upgrade: {PROTOCOL}\r\n{CHECKSUMS}: yes\r\n{PIECES}: yes\r\n{MARKS}: yes\r\n\r\n"
     );
     socket.write_all(request.as_bytes()).await?;
     socket.flush().await?;
@@ -225,6 +228,7 @@ pub fn decode(
     is_remote: bool,
 ) -> io::Result<FromFrontend<Relayed>> {
     Ok(match head {
+        ToProxy::Echo => return Err(malformed("an echo has a body")),
         ToProxy::Alive { ready, usual_timeout, point } => FromFrontend::Alive {
             ready,
             usual_timeout: Some(usual_timeout),

@@ -23,8 +23,8 @@ use tailcut_transport::error::Error;
 use tailcut_transport::grpc::stream;
 use tailcut_transport::http::{Response, describe};
 use tailcut_transport::relay::{
-    CHECKSUMS, DECODING, Deadlines, FromProxy, Headers, Inventory, NEEDS_TOKENS, PIECES, PROTOCOL,
-    Part, Reader, RequestHead, ResponseHead, ToProxy, malformed, write_all,
+    CHECKSUMS, DECODING, Deadlines, FromProxy, Headers, Inventory, MARKS, NEEDS_TOKENS, PIECES,
+    PROTOCOL, Part, Reader, RequestHead, ResponseHead, ToProxy, malformed, write_all,
 };
 use tailcut_transport::{
     ANONYMOUS_CALLS, Connection, Guard, Io, MAX_TIMEOUT, Origin, Protocol, Service, charged,
@@ -54,7 +54,8 @@ pub(super) fn upgrade(edge: &Edge, headers: &HeaderMap) -> Option<Response> {
         .header(UPGRADE, protocol)
         .header(CONNECTION, "upgrade")
         .header(CHECKSUMS, headers.get(CHECKSUMS)?);
-    let response = headers.get(PIECES).into_iter().fold(response, |it, yes| it.header(PIECES, yes));
+    let agreed = [PIECES, MARKS].into_iter().filter_map(|name| Some((name, headers.get(name)?)));
+    let response = agreed.fold(response, |it, (name, yes)| it.header(name, yes));
     Some(if edge.access.has_tenants() { response.header(NEEDS_TOKENS, "yes") } else { response })
 }
 
@@ -82,7 +83,7 @@ pub(super) async fn serve(
         // Requests end by their deadlines, but a proxy that does not read could keep us for ever.
         _ = timeout(MAX_TIMEOUT, all_ended).await;
     };
-    let mut writing = pin!(write_all(writer, has_markers, outgoing, |_| ()));
+    let mut writing = pin!(write_all(writer, has_markers, None, outgoing, |_| ()));
     let ended = tokio::select! {
         biased;
         read = session.read(Reader::new(reader, has_markers)) => read,
@@ -172,6 +173,10 @@ impl Session<'_> {
             FromProxy::Ping { sent_at } => {
                 clock.prompt_arrival(Time::from_nanos(sent_at), tailcut_wire::now());
                 self.pinged.notify_one();
+            }
+            FromProxy::Mark => {
+                let place = take_place(&self.places, self.connection).await;
+                _ = self.outbox.send(Outgoing::Frame(ToProxy::Echo, Bytes::new(), None, place));
             }
             FromProxy::Cancel { id } => self.cancel(id),
             FromProxy::Call { id, arrived, sent_at, receipt, request } => {

@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::io::{self, IoSlice};
 use std::pin::Pin;
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll, Waker, ready};
 use std::time::{Duration, Instant};
 
 use bytes::{Buf, Bytes, BytesMut};
@@ -22,7 +22,7 @@ use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 use tokio::sync::mpsc::UnboundedReceiver;
 
-use super::malformed;
+use super::{Pace, malformed};
 
 /// Room for a request's head and the receipt of a large batch.
 const MOST_HEAD_BYTES: usize = 256 << 10;
@@ -191,15 +191,16 @@ pub trait Message {
 }
 
 /// Writes the messages, earliest deadline first, until there are no senders. `before_body` is told the
-/// length of each body that comes.
+/// length of each body that comes. A `pace` comes with the head of its marks.
 pub async fn write_all<M: Message>(
     mut socket: impl AsyncWrite + Unpin,
     has_markers: bool,
+    pace: Option<(&Pace, M::Head)>,
     mut messages: UnboundedReceiver<M>,
     before_body: impl Fn(usize),
 ) -> io::Result<()> {
     let (waiting, unfinished, owed) = Default::default();
-    let (mut writer, mut count) = (Writer { has_markers, waiting, unfinished, owed }, 0);
+    let (mut writer, mut count) = (Writer { has_markers, pace, waiting, unfinished, owed }, 0);
     poll_fn(|cx| {
         let is_closed = loop {
             let Poll::Ready(next) = messages.poll_recv(cx) else { break false };
@@ -218,8 +219,9 @@ pub async fn write_all<M: Message>(
 
 type Turn = (Option<Instant>, u64);
 
-struct Writer<M> {
+struct Writer<'a, M: Message> {
     has_markers: bool,
+    pace: Option<(&'a Pace, M::Head)>,
     waiting: BTreeMap<Turn, M>,
     /// Each with what is left of its body.
     unfinished: Vec<(Turn, M, Bytes)>,
@@ -227,7 +229,12 @@ struct Writer<M> {
     owed: Vec<u8>,
 }
 
-impl<M: Message> Writer<M> {
+impl<'a, M: Message> Writer<'a, M> {
+    fn pace_of(&self, message: &M) -> Option<&'a Pace> {
+        let (pace, _) = self.pace.as_ref()?;
+        Pace::applies_to(message.due()?.0).then_some(pace)
+    }
+
     /// Returns whether there was anything to write.
     fn poll_write(
         &mut self,
@@ -235,17 +242,20 @@ impl<M: Message> Writer<M> {
         cx: &mut Context,
     ) -> Poll<io::Result<bool>> {
         if self.owed.is_empty() {
-            self.begin_frames()?;
+            self.begin_frames(cx.waker())?;
         }
         let marker = &[PIECE][..self.has_markers.into()];
-        let is_interrupted = self.is_next_more_urgent() || self.is_abandoned();
+        let pace = self.unfinished.last().and_then(|(_, message, _)| self.pace_of(message));
+        let room = pace.map_or(usize::MAX, |it| it.room(cx.waker()));
+        let is_interrupted = self.is_next_more_urgent() || self.is_abandoned() || room == 0;
         let (mut nothing, owed) = (Bytes::new(), &mut self.owed);
         let latest = self.unfinished.last_mut().filter(|_| !is_interrupted);
         let body = latest.map_or(&mut nothing, |(_, _, body)| body);
         if owed.is_empty() && body.is_empty() {
             return Poll::Ready(Ok(false));
         }
-        let pieces = body.chunks(PIECE_BYTES).take(MOST_PIECES).flat_map(|piece| [marker, piece]);
+        let most = room.div_ceil(PIECE_BYTES).min(MOST_PIECES);
+        let pieces = body.chunks(PIECE_BYTES).take(most).flat_map(|piece| [marker, piece]);
         let slices = Vec::from_iter([&owed[..]].into_iter().chain(pieces).map(IoSlice::new));
         let mut written = ready!(socket.poll_write_vectored(cx, &slices))?;
         if written == 0 {
@@ -256,6 +266,7 @@ impl<M: Message> Writer<M> {
             let piece = body.split_to(body.len().min(PIECE_BYTES));
             let sent = piece.len().min(written - marker.len());
             owed.extend(&piece[sent..]);
+            pace.inspect(|it| it.spend(piece.len()));
             written -= marker.len() + sent;
         }
         self.unfinished.pop_if(|(_, _, body)| body.is_empty());
@@ -274,8 +285,12 @@ impl<M: Message> Writer<M> {
         self.unfinished.last().is_none_or(|it| self.has_markers && *turn < it.0 && has_room)
     }
 
-    fn begin_frames(&mut self) -> io::Result<()> {
+    fn begin_frames(&mut self, writer: &Waker) -> io::Result<()> {
         while self.owed.len() < PIECE_BYTES {
+            if let Some((_, mark)) = self.pace.as_ref().filter(|it| it.0.take_mark(Instant::now)) {
+                self.owed.extend((!self.unfinished.is_empty()).then_some(FRAME));
+                put_head(&mut self.owed, mark, &[])?;
+            }
             if self.is_abandoned() {
                 self.unfinished.pop();
                 self.owed.push(ABANDONED);
@@ -283,12 +298,19 @@ impl<M: Message> Writer<M> {
             } else if !self.is_next_more_urgent() {
                 break;
             }
+            let pace = self.waiting.values().next().and_then(|it| self.pace_of(it));
+            if pace.is_some_and(|it| it.room(writer) == 0) {
+                break;
+            }
             let (turn, message) = self.waiting.pop_first().expect("it was just seen");
             let Some((head, body)) = message.frame() else { continue };
             self.owed.extend((!self.unfinished.is_empty()).then_some(FRAME));
             put_head(&mut self.owed, head, &body)?;
             match body.len() {
-                ..=PIECE_BYTES => self.owed.extend(&body),
+                ..=PIECE_BYTES => {
+                    self.owed.extend(&body);
+                    pace.inspect(|it| it.spend(body.len()));
+                }
                 _ => self.unfinished.push((turn, message, body)),
             }
         }
@@ -355,7 +377,7 @@ mod tests {
     fn write(steps: &[Step], has_markers: bool) -> Vec<u8> {
         let ((near, mut far), (outbox, messages)) = (tokio::io::duplex(999), unbounded_channel());
         let (mut writing, now) =
-            (Box::pin(write_all(near, has_markers, messages, |_| ()).fuse()), Instant::now());
+            (Box::pin(write_all(near, has_markers, None, messages, |_| ()).fuse()), Instant::now());
         let (mut written, mut wanted) = (Vec::new(), Vec::new());
         let mut carry = |room: usize| {
             let end = written.len().saturating_add(room);

@@ -5,6 +5,7 @@
 //! that the head describes.
 
 mod frames;
+mod pace;
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -17,6 +18,7 @@ pub use frames::{Message, Part, Reader, prefix, write_all};
 use hyper::header::{HeaderName, HeaderValue};
 use hyper::http::request::Parts;
 use hyper::{HeaderMap, Method, Request, Uri};
+pub use pace::Pace;
 use serde::{Deserialize, Serialize};
 use socket2::SockRef;
 
@@ -30,6 +32,8 @@ pub const NEEDS_TOKENS: &str = "tailcut-needs-tokens";
 pub const CHECKSUMS: &str = "tailcut-checksums";
 /// A header by which both ends agree to mark the pieces of long bodies. Release 0.5 does not have it.
 pub const PIECES: &str = "tailcut-pieces";
+/// A header by which both ends agree to the marks of a [`Pace`]. Release 0.6 does not have it.
+pub const MARKS: &str = "tailcut-marks";
 /// A header of a relayed response: how many photos wait at its frontend for a core, if any do.
 pub const DECODING: &str = "tailcut-decoding";
 
@@ -52,6 +56,7 @@ pub enum FromProxy {
     Call { id: u64, arrived: u64, sent_at: u64, receipt: Option<Bytes>, request: RequestHead },
     Cancel { id: u64 },
     Ping { sent_at: u64 },
+    Mark,
 }
 
 /// The body of an `Alive`: each model's deadline for a request that names none. The model that
@@ -78,6 +83,7 @@ pub enum ToProxy {
     Alive { ready: bool, usual_timeout: Duration, point: u64 },
     Receipt { id: u64, receipt: Bytes, held: Duration, server: u64, timeout: Duration },
     Response { id: u64, response: ResponseHead },
+    Echo,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
