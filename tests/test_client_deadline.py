@@ -56,3 +56,10 @@ def test_a_requests_timeout_leaves_out_the_time_that_it_took_to_encode(monkeypat
         request = messages.Request("/infer", None, {"parameters": {}}, b"".join(files))
     timeout = re.search(rb'timeout(?:=|": )(\d+)', b"".join(request.encode(20)))[1]
     assert sum(hashed) + int(timeout) / 1e6 == pytest.approx(20, abs=0.1)
+
+
+@pytest.mark.parametrize(("count", "kept_s"), [(1, 0), (100, 0.012)])
+def test_an_album_leaves_time_to_read_the_photos_that_were_ready(monkeypatch, count, kept_s):
+    monkeypatch.setattr(messages, "monotonic", lambda: 0)
+    [head, *_] = Upload("/classify", None, {}, [b"photo"] * count, True).encode(0.2)
+    assert int(re.search(rb"timeout=(\d+)", head)[1]) / 1e6 == pytest.approx(0.2 - kept_s, abs=1e-5)

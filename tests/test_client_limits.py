@@ -13,7 +13,7 @@ from PIL import Image
 from fleets import DEMO_BUNDLE, ROOT, frozen, wait_until
 from tailcut.client import AsyncClient, BadRequest, Client, pool
 from tailcut.client.connection import Connection
-from tailcut.client.photos import file_of
+from tailcut.client.photos import USUAL_MOST_BYTES, file_of, files_of
 
 PHOTO = ROOT / "demo/photo.jpg"
 
@@ -22,6 +22,15 @@ PHOTO = ROOT / "demo/photo.jpg"
 def test_a_large_pil_image_keeps_its_pixels(levels):
     pixels = np.random.default_rng(0).integers(0, levels, (2000, 3000, 3), np.uint8)
     assert np.array_equal(Image.open(io.BytesIO(file_of(Image.fromarray(pixels)))), pixels)
+
+
+def test_the_images_of_an_album_share_the_room_that_its_files_leave():
+    pixels = np.random.default_rng(0).integers(0, 2, (1080, 1920, 3), np.uint8)
+    image = Image.fromarray(pixels)
+    for album in [image] * 3, [image, bytes(12 << 20)]:
+        files = files_of(album, None)
+        assert sum(map(len, files)) < USUAL_MOST_BYTES
+        assert np.array_equal(Image.open(io.BytesIO(files[0])), pixels)
 
 
 def test_only_the_frontends_limit_the_size_of_a_body(nodes):

@@ -11,3 +11,5 @@
 **Test.** `test_a_requests_timeout_leaves_out_the_time_that_it_took_to_encode`.
 
 **Cost.** A batch of over 512 KiB hashes up to a tenth more.
+
+**A second cause.** That alone left 12 albums of 20 lost on a busy machine. The frontend keeps a 32nd of the time for its response, and the client had no time left to read it. A request of several parts now keeps 2 ms and 0.1 ms for each part, or an eighth of its time if that is less. Its late photos are refused that much sooner. The test is `test_an_album_leaves_time_to_read_the_photos_that_were_ready`.

@@ -23,7 +23,7 @@ from .messages import (
 )
 from .outcomes import Album, Answer, BadRequest, Classified, Embedded, Failure, Refused, Results
 from .owner import Owner
-from .photos import Photo, Photos, Upload, album, file_of, outcome
+from .photos import Photo, Photos, Upload, album, files_of, outcome
 from .proxy import Proxy
 from .shrinking import Advice, advice_in
 
@@ -218,7 +218,7 @@ class AsyncClient:
         if not files:
             return []
         if advice or not all(isinstance(file, bytes) for file in files):
-            files = await asyncio.to_thread(lambda: [file_of(it, advice) for it in files])
+            files = await asyncio.to_thread(files_of, files, advice)
         read: Callable[[Response, str], object] = album if is_album else outcome
         if models is None:
             path = f"{model_path(self.model, version)}/{route}"

@@ -14,7 +14,7 @@ import numpy as np
 from .asynchronous import AsyncClient
 from .outcomes import Album, Answer, Classified, Embedded, Results
 from .owner import FORKED, Owner
-from .photos import Photo, Photos, file_of
+from .photos import Photo, Photos, file_of, files_of
 
 T = TypeVar("T")
 
@@ -102,7 +102,7 @@ class Client:
             advice = self._submit(self._client.advice, options.get("models"), version).result()
         files: bytes | list[bytes]
         if isinstance(photo, list | tuple):
-            files = [file_of(it, advice) for it in photo]
+            files = files_of(photo, advice)
         else:
             files = file_of(photo, advice)
         return self._submit(call, files, {"since": monotonic()} | options).result()

@@ -18,6 +18,7 @@ from .outcomes import Answer, BadRequest, Failure, Refused
 DATATYPES = {np.dtype("u1"): "UINT8", np.dtype("<f4"): "FP32"}
 JSON_LENGTH = "inference-header-content-length"
 SAMPLE_BYTES = 16 << 10
+READING_S, READING_PART_S = 0.002, 0.0001
 
 REFUSALS = ("overloaded", "unavailable", "deadline", "quarantined")
 
@@ -72,10 +73,16 @@ class Request:
         parameters: dict[str, Any] = self.description["parameters"]
         return parameters
 
+    @property
+    def _may_be_partial(self) -> bool:
+        return bool(self.parameters.get("allow_partial"))
+
     def encode(self, give_up_at: float) -> list[bytes]:
         # The digest covers the `timeout`, so that must allow for the hashing that follows it.
         if self.has_deadline:
-            self.parameters["timeout"] = microseconds_until(give_up_at - _hashing_s(self.tensor))
+            parts = self.description["inputs"][0]["shape"][:1] if self._may_be_partial else [1]
+            until = give_up_at - _hashing_s(self.tensor)
+            self.parameters["timeout"] = microseconds_until(until, sum(parts))
         text = json.dumps(self.description, default=np.generic.item).encode()
         body = [text, self.tensor]
         return post(self.path, self.token, body, f"{digest_of(body)}{JSON_LENGTH}: {len(text)}\r\n")
@@ -100,8 +107,12 @@ def model_path(model: str, version: str | None) -> str:
     return path if version is None else f"{path}/versions/{quote(str(version), safe='')}"
 
 
-def microseconds_until(give_up_at: float) -> int:
-    return max(1, int((give_up_at - monotonic()) * 1e6))
+def microseconds_until(give_up_at: float, parts: int) -> int:
+    """If one of several `parts` is late, the others come only just before this time. So it leaves
+    some for the response to reach us and be read."""
+    left = give_up_at - monotonic()
+    kept = min(left / 8, READING_S + parts * READING_PART_S) if parts > 1 else 0
+    return max(1, int((left - kept) * 1e6))
 
 
 def digest_of(body: Sequence[bytes]) -> str:

@@ -7,6 +7,7 @@ import secrets
 import struct
 import threading
 import zlib
+from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, TypeAlias, Union
@@ -27,6 +28,7 @@ Photos: TypeAlias = list[Any] | tuple[Photo, ...]
 
 # A frontend takes a little more by default. Compressing is slow, so it is only to get under this.
 USUAL_MOST_BYTES = (16 << 20) - 1024
+FORM_BYTES = 256
 MOST_WEBP_SIDE = 16_383
 
 _reading: list[threading.Lock] = []
@@ -42,16 +44,38 @@ os.register_at_fork(after_in_child=_renew_locks)
 
 
 def file_of(photo: Photo, advice: Advice | None = None) -> bytes:
+    return files_of([photo], advice)[0]
+
+
+def files_of(photos: Sequence[Photo], advice: Advice | None) -> list[bytes]:
+    """For one request. Images share the room in its body that the files leave, by their pixels."""
+    files = [_file_or_image(it, advice) for it in photos]
+    room = USUAL_MOST_BYTES - sum(len(it) for it in files if isinstance(it, bytes))
+    room -= FORM_BYTES * (len(files) - 1)
+    pixels = sum(it.width * it.height for it in files if not isinstance(it, bytes))
+
+    def encoded(image: "Image") -> bytes:
+        with _lock_of(image):
+            return _encoded(image, room * image.width * image.height // max(pixels, 1))
+
+    return [it if isinstance(it, bytes) else encoded(it) for it in files]
+
+
+def _lock_of(image: "Image") -> threading.Lock:
+    return _reading[id(image) % len(_reading)]
+
+
+def _file_or_image(photo: Photo, advice: Advice | None) -> "bytes | Image":
     if isinstance(photo, str | os.PathLike):
         photo = Path(photo).read_bytes()
     if isinstance(photo, bytes | bytearray | memoryview):
         return advice.shrunk(bytes(photo)) if advice else bytes(photo)
     if not hasattr(photo, "getexif"):
         raise BadRequest("bad_input", "pass a photo's path, its file's bytes, or a PIL image")
-    with _reading[id(photo) % len(_reading)]:
+    with _lock_of(photo):
         if not (file := _unread_jpeg(photo)):
-            return (advice.jpeg_of(photo) if advice else None) or _encoded(photo)
-    return file_of(file, advice)
+            return (advice.jpeg_of(photo) if advice else None) or photo
+    return _file_or_image(file, advice)
 
 
 def _unread_jpeg(image: "Image") -> bytes | None:
@@ -73,7 +97,7 @@ def _unread_jpeg(image: "Image") -> bytes | None:
     return content if looks[0] == looks[1] else None
 
 
-def _encoded(image: "Image") -> bytes:
+def _encoded(image: "Image", most_bytes: int) -> bytes:
     """Its very pixels, in the quickest form that is small enough."""
     from PIL import features
 
@@ -82,11 +106,11 @@ def _encoded(image: "Image") -> bytes:
     image = upright(image)
     if image.mode not in ("L", "RGB"):
         image = image.convert("RGB")
-    if (image.width * len(image.mode) + 1) * image.height <= 0.99 * USUAL_MOST_BYTES:
+    if (image.width * len(image.mode) + 1) * image.height <= 0.99 * most_bytes:
         return _stored_png(image)
     image.save(file := io.BytesIO(), "PNG", compress_type=zlib.Z_RLE, exif=b"")
     suits_webp = max(image.size) <= MOST_WEBP_SIDE and features.check("webp")
-    if file.tell() > USUAL_MOST_BYTES and suits_webp:
+    if file.tell() > most_bytes and suits_webp:
         options = {"lossless": True, "method": 1, "quality": 25, "exif": b"", "xmp": b""}
         image.save(file := io.BytesIO(), "WEBP", **options)
     return file.getvalue()
@@ -120,7 +144,8 @@ class Upload:
         body, headers = (self.files, "") if len(self.files) == 1 else _form(self.files)
         headers += digest_of(body)
         # This comes last, since the proxy counts from the request's first byte.
-        timeout = microseconds_until(give_up_at) if self.has_deadline else None
+        parts = len(self.files) * (self.parameters.get("models", "").count(",") + 1)
+        timeout = microseconds_until(give_up_at, parts) if self.has_deadline else None
         given = self.parameters | {"timeout": timeout}
         query = urlencode({name: value for name, value in given.items() if value is not None})
         return post(f"{self.path}?{query}", self.token, body, headers)
