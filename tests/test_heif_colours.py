@@ -33,7 +33,7 @@ def levels_from_pillow(tmp_path, file: bytes) -> np.ndarray:
 def test_an_avif_of_odd_sides_has_pillows_colours_under_each_matrix(tmp_path, subsampling, range):
     file = saved("AVIF", PATCHES.crop((2, 2, 65, 49)), subsampling=subsampling, range=range)
     at = file.index(b"colrnclx") + 12
-    for matrix in 1, 2, 4, 6, 7, 9, 12:
+    for matrix in [1, 2, 4, 6, 7, 9, 12] + [8] * (range == "full"):
         levels = levels_from_pillow(tmp_path, file[:at] + matrix.to_bytes(2) + file[at + 2 :])
         assert levels.max() <= 2, matrix
 

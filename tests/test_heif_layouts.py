@@ -153,7 +153,7 @@ def test_tiles_that_repeat_their_grids_turn_are_turned_once(heic, tmp_path, colo
     assert distance(tmp_path, file, SCENE.rotate(180), colours) < 2
 
 
-@pytest.mark.parametrize(("matrix", "range"), [(8, 0x80), (14, 0x80), (0, 0)])
+@pytest.mark.parametrize(("matrix", "range"), [(8, 0), (14, 0x80), (0, 0)])
 def test_colours_that_libheif_would_convert_wrongly_are_refused(tmp_path, matrix, range):
     usual = saved("AVIF", SCENE, subsampling="4:4:4")
     at = usual.index(b"colrnclx") + 12

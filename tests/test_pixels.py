@@ -4,6 +4,7 @@ import io
 import json
 import struct
 import zlib
+from itertools import product
 
 import numpy as np
 import pytest
@@ -12,6 +13,7 @@ from PIL.PngImagePlugin import PngInfo
 
 from clients import Triton, request
 from fleets import running_fleet
+from tailcut.train.executable import read_photos
 from tailcut.train.images import Images
 from test_photos import MEAN, SHAPE, STD, mirror
 
@@ -178,16 +180,14 @@ def test_a_gifs_margins_have_the_colour_that_pillow_gives_them(tmp_path, options
 
 
 def test_what_programs_disagree_on_is_refused_with_the_fix(served, tmp_path):
-    grey = saved("PNG", Image.fromarray(np.full((9, 9), 30_000, np.uint16)))
     for file, fix in [
-        (grey, "send it with 8 bits"),
         (gif_at((40, 30), (61, 50)), "does not fit its picture"),
         (jpeg_with(exif(6, RATIONAL)), "turn it upright"),
         (b"\0\0\0\x18ftypisom\0\0\0\0isommp41", "send a photo"),
     ]:
         status, body = request(served[0], "/classify", file)
         assert status == 400 and fix in body["error"], body
-    assert len(trained_on(grey, SQUEEZE, tmp_path)) == 0
+    assert len(trained_on(jpeg_with(exif(6, RATIONAL)), SQUEEZE, tmp_path)) == 0
 
 
 def test_training_passes_over_a_photo_with_unreadable_exif_only_if_a_frontend_does(
@@ -233,26 +233,95 @@ def test_a_webp_that_runs_past_its_end_is_refused_as_pillow_refuses_it(fleet):
     assert refusals
 
 
-@pytest.mark.parametrize(("greens", "expected"), [((9, 200), 200), ((9, 9), 400), ((200, 9), 400)])
-def test_a_lossless_webp_is_refused_if_decoders_differ_on_a_code(fleet, greens, expected):
+@pytest.mark.parametrize("greens", [(9, 200), (9, 9), (200, 9)])
+def test_a_lossless_webp_has_pillows_pixels_whatever_the_order_of_a_code(tmp_path, greens):
     def only(symbol: int) -> list[tuple[int, int]]:
         return [(1, 1), (0, 1), (1, 1), (symbol, 8)]
 
     # Each field is a value and its bits. The odd code is in the second group, after two images.
     size, predictors = [(0x2F, 8), (3, 14), (3, 14), (0, 4)], [(1, 3), (0, 3), (0, 1), *only(0) * 5]
     groups = [(0, 2), (1, 1), (0, 3), (0, 1), *only(1), *only(0) * 4, *only(0) * 5]
-    second = [(7, 3), (greens[0], 8), (greens[1], 8), *only(0) * 4]
-    fields = [*size, *predictors, *groups, *second, (0x5A5A, 16)]
+    second = [(7, 3), (greens[0], 8), (greens[1], 8)] * 3 + only(0) * 2
+    fields = [*size, *predictors, *groups, *second, (0x5A3C_96E1_7B24, 48)]
     bits = "".join(format(value, f"0{width}b") for value, width in reversed(fields))
     data = int(bits, 2).to_bytes(len(bits) // 16 * 2 + 2, "little")
     chunk = b"WEBPVP8L" + len(data).to_bytes(4, "little") + data
     file = b"RIFF" + len(chunk).to_bytes(4, "little") + chunk
-    status, body = request(fleet, "/classify?timeout=60000000", file)
-    assert status == expected and (status == 200 or "read differently" in body["error"]), body
+    expected = np.array(Image.open(io.BytesIO(file)).convert("RGB"))
+    assert np.array_equal(pixels_of(file, expected, tmp_path), expected)
 
 
-def test_a_png_may_have_unknown_chunks_and_trailing_bytes_and_apples_own_format_is_named(fleet):
-    route, clean = "/classify?timeout=60000000", saved("PNG")
-    assert request(fleet, route, png_ending_with(b"iDOT", bytes(28)) + b"trailer")[0] == 200
-    status, body = request(fleet, route, clean[:8] + b"\0\0\0\4CgBI" + bytes(8) + clean[8:])
-    assert status == 400 and "iOS" in body["error"]
+def pixels_of(file: bytes, like: np.ndarray, folder) -> np.ndarray | None:
+    (path := folder / "photo").write_bytes(file)
+    [row] = read_photos([path], (3, *like.shape[:2]), {})
+    return None if row is None else row.transpose(1, 2, 0)
+
+
+def test_a_png_may_have_unknown_chunks_and_trailing_bytes(fleet):
+    file = png_ending_with(b"iDOT", bytes(28)) + b"trailer"
+    assert request(fleet, "/classify?timeout=60000000", file)[0] == 200
+
+
+def png_chunk(name: bytes, content: bytes, stale=False) -> bytes:
+    checksum = struct.pack(">I", zlib.crc32(name + content) ^ stale)
+    return struct.pack(">I", len(content)) + name + content + checksum
+
+
+@pytest.mark.parametrize("at", [33, -12])
+@pytest.mark.parametrize(
+    "chunk",
+    [
+        (b"tEXt", b"Software\0an editor"),
+        (b"iTXt", b"Comment\0\0\0\0\0sunset"),
+        (b"zTXt", b"Title\0\0" + zlib.compress(b"dog")),
+        (b"pHYs", bytes(9)),
+    ],
+    ids=lambda it: it[0].decode(),
+)
+def test_a_png_may_have_a_stale_checksum_where_nothing_depends_on_it(tmp_path, chunk, at):
+    clean, expected = saved("PNG"), np.array(picture())
+    file = clean[:at] + png_chunk(*chunk, stale=True) + clean[at:]
+    assert np.array_equal(pixels_of(file, expected, tmp_path), expected)
+
+
+@pytest.mark.parametrize(
+    "chunk",
+    [
+        (b"tEXt", b"exif\0" + tiff(6)),
+        (b"zTXt", b"XML:com.adobe.xmp\0\0" + zlib.compress(XMP)),
+        (b"tEXt", b"Raw profile type exif\0\nexif\n26\n" + tiff(6).hex().encode()),
+        (b"eXIf", tiff(6) + bytes(26)),
+    ],
+    ids=["exif", "xmp", "hex", "chunk"],
+)
+def test_no_flipped_bit_hides_the_text_that_turns_a_png(tmp_path, chunk):
+    clean = saved("PNG", picture((6, 4)))
+    # A flip in the first one's length can make it end just where the second does.
+    chunks = png_chunk(b"tEXt", b"Title\0dog") + png_chunk(*chunk)
+    whole, paths = clean[:33] + chunks + clean[33:], []
+    for at, bit in [(0, 0), *product(range(33, 33 + len(chunks)), [1, 4, 32, 64])]:
+        paths.append(tmp_path / f"{at}-{bit}")
+        paths[-1].write_bytes(whole[:at] + bytes([whole[at] ^ bit]) + whole[at + 1 :])
+    turned, *rows = read_photos(paths, (3, 6, 4), {})
+    assert np.array_equal(turned.transpose(1, 2, 0), np.rot90(picture((6, 4)), -1))
+    assert all(row is None or np.array_equal(row, turned) for row in rows)
+
+
+def test_a_grey_png_of_16_bits_has_its_own_shades(tmp_path):
+    shades = np.array(picture().convert("L"))
+    file = saved("PNG", Image.fromarray(shades.astype(np.uint16) * 257))
+    assert np.array_equal(pixels_of(file, shades, tmp_path), np.dstack([shades] * 3))
+
+
+@pytest.mark.parametrize("alpha", [None, 255, 170])
+def test_an_ios_apps_png_has_its_own_colours_unless_it_is_damaged(tmp_path, alpha):
+    colours = np.array(picture()) // 3 * 3
+    stored = (colours[..., ::-1].astype(int) * (alpha or 255) // 255).astype(np.uint8)
+    if alpha:
+        stored = np.dstack([stored, np.full(stored.shape[:2], alpha, np.uint8)])
+    data = zlib.compress(np.pad(stored.reshape(151, -1), [(0, 0), (1, 0)]).data, wbits=-15)
+    head = struct.pack(">IIBB3x", 203, 151, 8, 6 if alpha else 2)
+    chunks = [(b"CgBI", b"P\0 \6"), (b"IHDR", head), (b"IDAT", data[:999]), (b"IDAT", data[999:])]
+    file = b"\x89PNG\r\n\x1a\n" + b"".join(png_chunk(*it) for it in [*chunks, (b"IEND", b"")])
+    assert np.array_equal(pixels_of(file, colours, tmp_path), colours)
+    assert pixels_of(file[:5000] + b"?" + file[5001:], colours, tmp_path) is None

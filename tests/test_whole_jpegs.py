@@ -2,6 +2,7 @@
 
 import re
 import struct
+import re
 import subprocess
 
 import numpy as np
@@ -179,10 +180,23 @@ def test_so_it_is_if_its_picture_ends_before_its_data(tmp_path):
     assert [row is None for row in rows] == [True] * len(surplus)
 
 
-@open_bug("only the last part of its data can be shown to end with its picture")
-@pytest.mark.parametrize("flags", [["-progressive"], ["-restart", "1"]])
-def test_it_may_have_several_parts(fleet, flags):
-    file = arithmetic(saved("JPEG", scene()), *flags)
-    status, body = request(fleet, "/classify?timeout=60000000", file)
-    final_check("arithmetic" not in body.get("error", ""), (status, body))
-    assert status == 200
+SEVERAL_PARTS = [["-progressive"], ["-restart", "1"], ["-progressive", "-restart", "2"]]
+
+
+@pytest.mark.parametrize("flags", SEVERAL_PARTS)
+def test_it_may_have_several_parts(tmp_path, flags):
+    for photo in scene(), scene("white").rotate(180), scene().convert("L"), scene().resize((9, 17)):
+        file = saved("JPEG", photo)
+        plain, coded = prepared(tmp_path, [file, arithmetic(file, *flags)])
+        assert np.abs(coded.astype(int) - plain).mean() < 1
+
+
+@pytest.mark.parametrize("flags", SEVERAL_PARTS)
+def test_each_of_its_parts_must_end_with_its_blocks(tmp_path, flags):
+    file = arithmetic(saved("JPEG", scene(), quality=90), *flags)
+    ends = [it.start() for it in re.finditer(rb"(?<=[^\xff]{60})\xff[\xcc\xd0-\xd7\xd9]", file)]
+    ends = [at for at in ends if at > file.index(b"\xff\xda")][::3]
+    longer = [file[:at] + b"\x55" * 9 + file[at:] for at in ends]
+    cut = [file[:at] + END for at in ends if at < len(file) - 2]
+    assert len(ends) > 1
+    assert all(row is None for row in prepared(tmp_path, longer + cut))

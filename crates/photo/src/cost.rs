@@ -26,7 +26,7 @@ impl Photo<'_> {
         let [byte, coded, decoded] = match self.header.encoding {
             Encoding::Jpeg => [4.5, 0.35, 0.7],
             Encoding::ProgressiveJpeg => [12.0, 1.5, 1.3],
-            Encoding::ArithmeticJpeg => [450.0, 3.0, 4.0],
+            Encoding::ArithmeticJpeg => [300.0, 3.0, 4.0],
             Encoding::Png => [3.5, 0.0, 2.0],
             Encoding::Gif => [8.0, 0.0, 4.0],
             Encoding::WebP if self.suits_libwebp() => [50.0, 0.0, 3.0],

@@ -2,13 +2,12 @@
 
 use std::iter::successors;
 
-use flate2::Crc;
-
 /// A header must come within this many parts, so that looking for it takes no time to speak of.
 pub const MOST_PARTS: usize = 10_000;
 /// libjpeg spreads the colours of a narrower photo in another way.
 pub const LEAST_USUAL_WIDTH: u32 = 5;
 pub const ARITHMETIC_FRAME: u8 = 0xC9;
+pub const PROGRESSIVE_ARITHMETIC_FRAME: u8 = 0xCA;
 pub const END_OF_IMAGE: u8 = 0xD9;
 pub const START_OF_SCAN: u8 = 0xDA;
 pub const EXIF: &[u8] = b"Exif\0\0";
@@ -116,21 +115,6 @@ pub fn png_chunks(file: &[u8]) -> impl Iterator<Item = (&[u8], &[u8])> {
         .take_while(|&(name, _)| name != b"IEND")
 }
 
-/// Whether a PNG has its last chunk, and the chunks beside its pixels have their checksums. Its
-/// decoder checks only those that it needs, and the others can say which way up it is.
-pub fn png_is_whole(file: &[u8]) -> bool {
-    let mut end = 8;
-    let is_sound = |(name, content): (&[u8], &[u8])| {
-        end += 12 + content.len();
-        let mut crc = Crc::new();
-        name == b"IDAT" || {
-            [name, content].iter().for_each(|part| crc.update(part));
-            bytes_at(file, end - 4) == Some(crc.sum().to_be_bytes())
-        }
-    };
-    png_chunks(file).all(is_sound) && bytes_at(file, end + 4) == Some(*b"IEND")
-}
-
 /// Whether an upload broke off, and its retry fills the length that it declared. A WebP has no
 /// checksum and no end marker, so its decoder would take those bytes for pixels.
 pub fn webp_begins_again(file: &[u8]) -> bool {
@@ -160,13 +144,14 @@ fn webp_pixels(file: &[u8]) -> Option<(&[u8], &[u8])> {
 
 /// A file of nothing but its colours. Their alpha would be dropped anyway.
 pub fn plain_webp(file: &[u8]) -> Option<Vec<u8>> {
-    let (name, pixels) = webp_pixels(file)?;
+    webp_pixels(file).map(|(name, pixels)| webp_of(name, pixels))
+}
+
+/// A file of this one chunk.
+pub fn webp_of(name: &[u8], pixels: &[u8]) -> Vec<u8> {
     let (length, padding) = (pixels.len() as u32, &[0][..pixels.len() % 2]);
     let whole = 12 + length.next_multiple_of(2);
-    Some(
-        [b"RIFF", &whole.to_le_bytes(), b"WEBP", name, &length.to_le_bytes(), pixels, padding]
-            .concat(),
-    )
+    [b"RIFF", &whole.to_le_bytes(), b"WEBP", name, &length.to_le_bytes(), pixels, padding].concat()
 }
 
 /// Each chunk's name and content.

@@ -6,10 +6,10 @@ use zune_jpeg::zune_core::bytestream::ZByteReaderTrait;
 use super::PhotoError::{self, Unsupported};
 use super::animation::Frame;
 use super::file::{
-    ARITHMETIC_FRAME, Encoding, Header, LEAST_USUAL_WIDTH, MOST_PARTS, START_OF_SCAN, bytes_at,
-    jpeg_segments, png_chunks, webp_chunks,
+    ARITHMETIC_FRAME, Encoding, Header, LEAST_USUAL_WIDTH, MOST_PARTS,
+    PROGRESSIVE_ARITHMETIC_FRAME, START_OF_SCAN, bytes_at, jpeg_segments, png_chunks, webp_chunks,
 };
-use super::{damaged, heif, jpeg_frame};
+use super::{damaged, heif, jpeg_frame, png};
 
 impl Header {
     pub fn read(file: &[u8]) -> Result<Self, PhotoError> {
@@ -19,8 +19,8 @@ impl Header {
             let header = segments().find_map(|it| Self::of_jpeg(it, file));
             if header.is_none() && segments().any(|it| matches!(it.0, 0xC3 | 0xC5..=0xCF)) {
                 return Err(Unsupported(
-                    "this JPEG's coding is lossless, hierarchical, or both arithmetic and \
-                     progressive, which few programs read; save it again as an ordinary one",
+                    "this JPEG's coding is lossless or hierarchical, which few programs read; save \
+                     it again as an ordinary one",
                 ));
             }
             header.map(|it| Self {
@@ -30,17 +30,6 @@ impl Header {
                 ..it
             })
         } else if has(0, b"\x89PNG\r\n\x1A\n") {
-            if has(12, b"IHDR") && has(24, &[16, 0]) {
-                // Pillow makes all but the darkest 256 of their 65,536 greys white.
-                return Err(Unsupported(
-                    "programs disagree on the pixels of a 16-bit grey PNG; send it with 8 bits",
-                ));
-            }
-            if has(12, b"CgBI") {
-                return Err(Unsupported(
-                    "this PNG is in the private format of iOS apps (CgBI); save it again",
-                ));
-            }
             Self::of_png(file)
         } else if has(0, b"RIFF") && has(8, b"WEBP") {
             let flags = file.get(20).filter(|_| has(12, b"VP8X")).unwrap_or(&0);
@@ -64,13 +53,14 @@ impl Header {
         let encoding = match marker {
             0xC0 | 0xC1 => Encoding::Jpeg,
             0xC2 => Encoding::ProgressiveJpeg,
-            ARITHMETIC_FRAME => Encoding::ArithmeticJpeg,
+            ARITHMETIC_FRAME | PROGRESSIVE_ARITHMETIC_FRAME => Encoding::ArithmeticJpeg,
             _ => return None,
         };
         let side = |at| bytes_at(segment, at).map(|side| u16::from_be_bytes(side).into());
         let components = *segment.get(5)?;
         let scan = jpeg_segments(file).take(MOST_PARTS).find(|it| it.0 == START_OF_SCAN);
-        let is_whole = marker != 0xC2 && scan.and_then(|it| it.1.get(4)) == Some(&components);
+        let is_whole = !matches!(marker, 0xC2 | PROGRESSIVE_ARITHMETIC_FRAME)
+            && scan.and_then(|it| it.1.get(4)) == Some(&components);
         let samples =
             segment.iter().skip(7).step_by(3).map(|it| usize::from((it >> 4) * (it & 15)));
         Some(Self::of_frame(encoding, (side(3)?, side(1)?), samples.collect(), is_whole))
@@ -84,8 +74,8 @@ impl Header {
         let (info, is_whole) = (decoder.info()?, !decoder.buffers_all_coefficients()?);
         let encoding = match info.sof {
             frame if frame.is_lossless() => return None,
-            frame if frame.is_progressive() => Encoding::ProgressiveJpeg,
             _ if is_arithmetic => Encoding::ArithmeticJpeg,
+            frame if frame.is_progressive() => Encoding::ProgressiveJpeg,
             _ => Encoding::Jpeg,
         };
         let planes = decoder.raw_output().layout()?.into_iter().take(info.components.into());
@@ -114,7 +104,7 @@ impl Header {
     }
 
     fn of_png(file: &[u8]) -> Option<Self> {
-        let (_, chunk) = png_chunks(file).next()?;
+        let (_, chunk) = png_chunks(file).nth(png::is_from_ios(file).into())?;
         let side = |at| bytes_at(chunk, at).map(u32::from_be_bytes);
         let names = png_chunks(file).take(MOST_PARTS).map(|(name, _)| name);
         let is_clear = names.take_while(|name| name != b"IDAT").any(|name| name == b"tRNS");

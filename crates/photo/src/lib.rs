@@ -21,6 +21,7 @@ mod meter;
 mod orientation;
 mod packing;
 mod partitions;
+mod png;
 mod prefix_codes;
 
 use std::time::Instant;
@@ -40,6 +41,7 @@ pub(crate) use self::fit::{Fit, image_of};
 pub use self::lane::{decode_job, suits_a_lane};
 pub use self::meter::Metered;
 use self::meter::{Allowance, Rationed};
+use self::prefix_codes::Codes;
 
 /// 192 MB as 8-bit colour. Under a recipe a larger JPEG is decoded at an eighth, so it must not change.
 const MAX_PIXELS: u64 = 64_000_000;
@@ -227,6 +229,14 @@ impl<'a> Photo<'a> {
                 let wanted = jpeg::Wanted { reduction, is_sharp, threads: self.threads };
                 return jpeg::decode(self.file, self.header, &wanted, allowance, fits);
             }
+            Encoding::Png if png::is_from_ios(self.file) => {
+                let image =
+                    self.decode_as(ImageFormat::Png, &png::as_usual(self.file), allowance)?;
+                png::with_usual_colours(self.file, image).ok_or(PhotoError::Unsupported(
+                    "this PNG is marked as an iOS app's (CgBI), and has pixels that those do not; \
+                     save it again",
+                ))
+            }
             Encoding::Png => self.decode_as(ImageFormat::Png, self.file, allowance),
             Encoding::Gif => {
                 margins::paint(self.file, self.decode_as(ImageFormat::Gif, self.file, allowance)?)
@@ -303,11 +313,18 @@ impl<'a> Photo<'a> {
         {
             return Err(damaged(CUT_OFF));
         }
-        let image = decode(self.file)?;
-        prefix_codes::are_plain(self.file).then_some(image).ok_or(PhotoError::Unsupported(
-            "this lossless WebP has a code that programs read differently, so it may be damaged; \
-             save it again",
-        ))
+        let image = decode(self.file);
+        if image.as_ref().is_err_and(|it| !matches!(it, PhotoError::Damaged(_))) {
+            return image;
+        }
+        match prefix_codes::read(self.file, image.is_ok()) {
+            Some(Codes::Plain) => image,
+            Some(Codes::Rewritten(file)) => {
+                drop(image);
+                decode(&file)
+            }
+            None => image.and_then(|_| Err(damaged("some of its codes make no sense"))),
+        }
     }
 
     fn decode_as(

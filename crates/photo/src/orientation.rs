@@ -5,18 +5,19 @@ use std::io::Read;
 use flate2::read::ZlibDecoder;
 use image::metadata::Orientation;
 
-use super::file::{
-    EXIF, Encoding, XMP, bytes_at, jpeg_segments, png_chunks, png_is_whole, webp_chunks,
-};
-use super::{PhotoError, damaged};
+use super::file::{EXIF, Encoding, XMP, bytes_at, jpeg_segments, png_chunks, webp_chunks};
+use super::{PhotoError, damaged, png};
 
+/// Those of the texts that may say it.
+pub const PNG_KEYWORDS: [&[u8]; 3] =
+    [b"exif\0", b"Raw profile type exif\0", b"XML:com.adobe.xmp\0"];
 /// Pillow refuses a PNG with a longer text.
 const MOST_TEXT_BYTES: u64 = 1 << 20;
 
 pub fn of(file: &[u8], encoding: Encoding) -> Result<Orientation, PhotoError> {
     let (exif, xmp) = match encoding {
         Encoding::Jpeg | Encoding::ProgressiveJpeg | Encoding::ArithmeticJpeg => in_jpeg(file),
-        Encoding::Png if png_is_whole(file) => in_png(file),
+        Encoding::Png if png::is_whole(file) => in_png(file),
         Encoding::Png => return Err(damaged("it is cut off, or a part fails its checksum")),
         Encoding::Gif | Encoding::Heic | Encoding::Avif => Metadata::default(),
         Encoding::WebP | Encoding::LosslessWebP => in_webp(file),
@@ -46,9 +47,10 @@ fn in_webp(file: &[u8]) -> Metadata {
 
 /// The last of each kind counts, even if it comes after the pixels.
 fn in_png(file: &[u8]) -> Metadata {
+    let [exif_keyword, hex_keyword, xmp_keyword] = PNG_KEYWORDS;
     let exif = png_chunks(file).filter_map(|chunk| match chunk {
         (b"eXIf", exif) => Some(exif),
-        (b"tEXt", text) => text.strip_prefix(b"exif\0"),
+        (b"tEXt", text) => text.strip_prefix(exif_keyword),
         _ => None,
     });
     // ImageMagick's form: three lines of heading, and then hex.
@@ -58,8 +60,8 @@ fn in_png(file: &[u8]) -> Metadata {
         digits.as_chunks().0.iter().map(|[high, low]| (high << 4 | low) as u8).collect()
     };
     let exif = exif.last().map(Vec::from);
-    let exif = exif.or_else(|| png_text(file, b"Raw profile type exif\0").map(from_hex));
-    (exif.unwrap_or_default(), png_text(file, b"XML:com.adobe.xmp\0").unwrap_or_default())
+    let exif = exif.or_else(|| png_text(file, hex_keyword).map(from_hex));
+    (exif.unwrap_or_default(), png_text(file, xmp_keyword).unwrap_or_default())
 }
 
 fn png_text(file: &[u8], keyword: &[u8]) -> Option<Vec<u8>> {

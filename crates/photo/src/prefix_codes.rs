@@ -1,11 +1,11 @@
-//! Whether a lossless WebP has a prefix code that decoders read differently (RFC 9649, section 3).
+//! Rewrites the prefix codes of a lossless WebP that our decoder would misread (RFC 9649, section 3).
 //!
 //! A simple code lists two symbols. Our decoder numbers them as listed, while libwebp sorts them, and
 //! reads no bit if they are the same. Codes lie between small coded images, so we walk past those.
 
 use std::iter;
 
-use super::file::webp_chunks;
+use super::file::{webp_chunks, webp_of};
 
 /// The order in which the lengths of the code for lengths come.
 const ORDER: [usize; 19] = [17, 18, 0, 1, 2, 3, 4, 5, 16, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15];
@@ -14,10 +14,57 @@ const LITERALS: usize = 256;
 const FIRST_CACHED: usize = LITERALS + 24;
 const DISTANCES: usize = 40;
 
-/// For a file that was decoded, which bounds the work. Its alpha is not used, and so not looked at.
-pub fn are_plain(file: &[u8]) -> bool {
-    let mut streams = webp_chunks(file).filter(|(name, _)| name == b"VP8L");
-    streams.next().is_none_or(|(_, data)| Stream { data, at: 8 }.all_codes().is_some())
+/// The decoder's limit on memory bounds the work for a file that it could read, and this for others.
+const MOST_GROUPS_UNDECODED: usize = 256;
+
+pub enum Codes {
+    Plain,
+    /// A file of the same pixels, in codes that every decoder reads alike.
+    Rewritten(Vec<u8>),
+}
+
+/// `None` if they make no sense. A file's alpha is not used, and so not looked at.
+pub fn read(file: &[u8], was_decoded: bool) -> Option<Codes> {
+    let Some((name, data)) = webp_chunks(file).find(|(name, _)| name == b"VP8L") else {
+        return Some(Codes::Plain);
+    };
+    let mut stream = Stream { data, at: 8, odd: Vec::new() };
+    stream.all_codes(if was_decoded { usize::MAX } else { MOST_GROUPS_UNDECODED })?;
+    if stream.odd.is_empty() {
+        return Some(Codes::Plain);
+    }
+    let (mut data, mut spare) = (data.to_vec(), Vec::new());
+    for OddCode { at, bits, symbols: [first, second] } in stream.odd {
+        let last = at + 2 + bits;
+        if first == second {
+            // The second symbol is a byte's worth, so the bits before it move up a byte, and one goes.
+            put(&mut data, at, 1, 0);
+            let before = data[last / 8].into();
+            put(&mut data, last / 8 * 8 + 8, last % 8, before);
+            spare.push(last / 8);
+        } else {
+            put(&mut data, at + 2, bits + 8, second | first << bits);
+        }
+    }
+    let mut places = 0..;
+    data.retain(|_| places.next().is_some_and(|at| spare.binary_search(&at).is_err()));
+    Some(Codes::Rewritten(webp_of(name, &data)))
+}
+
+/// The lowest `bits` of a `number`, from the bit `at` on.
+fn put(data: &mut [u8], at: usize, bits: usize, number: usize) {
+    for (at, bit) in (at..).zip((0..bits).map(|it| (number >> it & 1) as u8)) {
+        data[at / 8] = data[at / 8] & !(1 << (at % 8)) | bit << (at % 8);
+    }
+}
+
+/// A simple code of two symbols that do not rise.
+struct OddCode {
+    /// Where the bit is that says that it has two.
+    at: usize,
+    /// Those of the first.
+    bits: usize,
+    symbols: [usize; 2],
 }
 
 /// How many symbols have each length, and the symbols in the order of their codes.
@@ -40,14 +87,17 @@ struct Stream<'a> {
     data: &'a [u8],
     /// In bits.
     at: usize,
+    odd: Vec<OddCode>,
 }
 
 impl Stream<'_> {
     /// Reads as far as the photo's own pixels.
-    fn all_codes(&mut self) -> Option<()> {
+    fn all_codes(&mut self, most_groups: usize) -> Option<()> {
         let (mut width, height) = (self.number(14)? + 1, self.number(14)? + 1);
         self.number(4)?;
+        let mut transforms = 0..4;
         while self.flag()? {
+            transforms.next()?;
             match self.number(2)? {
                 0 | 1 => _ = self.map(width, height)?,
                 2 => {}
@@ -62,7 +112,9 @@ impl Stream<'_> {
         }
         let cached = self.cached()?;
         let last_group = if self.flag()? { self.map(width, height)? } else { 0 };
-        (0..=last_group).try_for_each(|_| self.group(cached).map(drop))
+        (last_group < most_groups)
+            .then_some(0..=last_group)?
+            .try_for_each(|_| self.group(cached).map(drop))
     }
 
     /// An image with a pixel for each block of the photo.
@@ -102,7 +154,7 @@ impl Stream<'_> {
 
     /// How many colours the cache holds.
     fn cached(&mut self) -> Option<usize> {
-        Some(if self.flag()? { 1 << self.number(4)? } else { 0 })
+        Some(if self.flag()? { 1 << self.number(4).filter(|&it| it <= 11)? } else { 0 })
     }
 
     fn group(&mut self, cached: usize) -> Option<[Code; 5]> {
@@ -113,11 +165,14 @@ impl Stream<'_> {
 
     fn code(&mut self, symbols: usize) -> Option<Code> {
         if self.flag()? {
+            let at = self.at;
             let (has_two, bits) = (self.flag()?, if self.flag()? { 8 } else { 1 });
             let mut code = Code { counts: [0; 16], symbols: vec![self.number(bits)?] };
             if has_two {
-                code.counts[1] = 2;
-                code.symbols.push(self.number(8).filter(|&it| it > code.symbols[0])?);
+                let symbols @ [first, second] = [code.symbols[0], self.number(8)?];
+                self.odd.extend((first >= second).then_some(OddCode { at, bits, symbols }));
+                (code.counts[1], code.symbols) = (2, vec![first.min(second), first.max(second)]);
+                code.symbols.dedup();
             }
             return Some(code);
         }

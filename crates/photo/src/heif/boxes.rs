@@ -80,6 +80,8 @@ pub struct MainImage<'a> {
     pub is_premultiplied: bool,
     /// libheif would convert them as if they were of another kind.
     has_odd_colours: bool,
+    /// In the full range.
+    pub is_ycgco: bool,
     /// The bytes whose first bit says that it uses the full range of values: its own, then its tile's.
     pub range_flags: Vec<&'a u8>,
     /// They count for more than its stream's.
@@ -107,8 +109,10 @@ impl<'a> MainImage<'a> {
         let range_flags = colours.clone().filter_map(|it| it.1.get(10)).collect();
         // The matrices are numbered in ITU-T H.273.
         let is_odd = |it: [u8; 3]| matches!(it, [0, 0, ..0x80] | [0, 8 | 10 | 11 | 13..=17, _]);
-        let has_odd_colours =
-            !is_grey && colours.clone().filter_map(|it| bytes_at(it.1, 8)).any(is_odd);
+        let matrices = colours.clone().filter_map(|it| bytes_at(it.1, 8)).filter(|_| !is_grey);
+        let is_unusual = matrices.clone().any(is_odd);
+        let is_ycgco =
+            is_unusual && matrices.into_iter().all(|it| matches!(it, [0, 8, 0x80..=0xFF]));
         let colours = colours.into_iter().find_map(|(_, content)| {
             let number = |at| bytes_at(content, at).map(u16::from_be_bytes);
             let has_full_range = *content.get(10)? >= 0x80;
@@ -119,7 +123,8 @@ impl<'a> MainImage<'a> {
             coded_id,
             is_grey,
             is_premultiplied: references(file).any(|it| it.name == b"prem" && it.from == id),
-            has_odd_colours,
+            has_odd_colours: is_unusual && !is_ycgco,
+            is_ycgco,
             range_flags,
             colours,
             is_deep,

@@ -27,7 +27,8 @@ use tailcut_bundle::manifest::{HeifColours, InputSpec};
 use self::boxes::{MainImage, Property};
 pub use self::boxes::{coded_length, header};
 use self::layer::{Layer, Tile};
-use self::library::{Library, divided_by_alpha};
+use self::library::Library;
+pub use self::library::divided_by_alpha;
 use self::planes::{Colours, Manner, Planes};
 use self::transform::View;
 use super::file::{Encoding, bytes_at};
@@ -53,6 +54,8 @@ impl<'a> Decoder<'a> {
     pub fn load(file: &'a [u8], colours: HeifColours) -> Result<Self, PhotoError> {
         let main = MainImage::of(file).unwrap_or_default();
         let is_avif = header(file)?.encoding == Encoding::Avif;
+        // libheif converts those wrongly, and no stored bundle has ever answered one.
+        let colours = if main.is_ycgco { HeifColours::Planes } else { colours };
         let needs_planes = colours == HeifColours::Planes;
         let missing = |error: libloading::Error| PhotoError::NeedsLibheif(error.to_string());
         let (library, mut hevc_images) = (Library::load().map_err(missing)?, Tile::all(file));
@@ -80,6 +83,7 @@ impl<'a> Decoder<'a> {
                 self.convert(colour, alpha.as_ref(), specs)
             }
             None if self.libheif_misreads(&self.hevc_images) => Err(PhotoError::Misread),
+            None if self.main.is_ycgco => Err(PhotoError::Unsupported(planes::ODD_COLOURS)),
             // Pillow reads none of them, and libheif's colours differ between its releases.
             None if is_new && self.is_avif => Err(PhotoError::Unsupported(
                 "programs disagree on an AVIF that is neither one image nor a plain grid of them; \

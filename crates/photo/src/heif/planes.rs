@@ -13,6 +13,8 @@ use crate::{PhotoError, damaged};
 const PLACES: u32 = 13;
 /// The matrix under which the planes are green, blue and red.
 const IDENTITY: u16 = 0;
+/// The matrix under which they are luma, and how green and how orange a pixel is.
+const YCGCO: u16 = 8;
 /// The shares of red and of blue in luma.
 const BT_601: [f64; 2] = [0.299, 0.114];
 const BT_709: [f64; 2] = [0.2126, 0.0722];
@@ -294,6 +296,8 @@ impl Conversion {
         let matrix = if colours.matrix == IDENTITY && colours.has_full_range {
             zeros = [0; 3];
             [[0.0, 0.0, 1.0], [1.0, 0.0, 0.0], [0.0, 1.0, 0.0]]
+        } else if colours.matrix == YCGCO && colours.has_full_range {
+            [[1.0, -1.0, 1.0], [1.0, 1.0, 0.0], [1.0, -1.0, -1.0]]
         } else {
             let [red, blue] =
                 shares_in_luma(colours).ok_or(PhotoError::Unsupported(ODD_COLOURS))?;
@@ -310,7 +314,8 @@ impl Conversion {
 }
 
 pub const ODD_COLOURS: &str = "programs disagree on this photo's colours, which are neither plain \
-                               YCbCr nor RGB in the full range; save it again with the usual settings";
+                               YCbCr, nor RGB or YCgCo in the full range; save it again with the usual \
+                               settings";
 
 /// The shares of red and of blue. Matrix 12 follows from the primaries. A matrix that is unspecified or has
 /// no meaning yet is BT.601's, as in libavif and libheif.

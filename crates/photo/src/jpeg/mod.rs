@@ -3,6 +3,7 @@
 mod arithmetic;
 mod baseline;
 mod damage;
+mod decisions;
 mod scans;
 mod units;
 mod usual_tables;
@@ -28,6 +29,8 @@ use super::{CUT_OFF, PhotoError, damaged};
 const HEADERS_DISAGREE: &str = "its headers disagree";
 const PART_MISSING: &str = "a part of it is missing";
 const NONSENSE: &str = "some of its codes make no sense";
+const ODD_SAMPLING: PhotoError =
+    PhotoError::Unsupported("this JPEG's colours are sampled oddly; save it again");
 const END: [u8; 2] = [0xFF, END_OF_IMAGE];
 
 pub struct Wanted {
@@ -66,18 +69,16 @@ pub fn decode(
     if header.is_usual && width >= LEAST_USUAL_WIDTH {
         return Err(damaged(NONSENSE));
     }
-    let pixels = if header.encoding == Encoding::ArithmeticJpeg {
-        arithmetic::decode(file, header, &scans, |image| {
-            pixels(image, header, reduction, allowance)
-        })?
-    } else {
-        damage::check(file, &scans, false).map_err(damaged)?;
-        let mut image = [&file[..scans.last().map_or(0, |scan| scan.data.end)], &END].concat();
-        rename_twins(&mut image, file, &scans);
-        match header.is_sampled_in_thirds {
-            true => pixels_in_thirds(&image, header, [width, height])?,
-            false => pixels(&image, header, reduction, allowance)?,
-        }
+    match header.encoding {
+        Encoding::ArithmeticJpeg if header.is_sampled_in_thirds => return Err(ODD_SAMPLING),
+        Encoding::ArithmeticJpeg => arithmetic::check(file, &scans, header.pixels() as usize)?,
+        _ => damage::check(file, &scans, false).map_err(damaged)?,
+    }
+    let mut image = [&file[..scans.last().map_or(0, |scan| scan.data.end)], &END].concat();
+    rename_twins(&mut image, file, &scans);
+    let pixels = match header.is_sampled_in_thirds {
+        true => pixels_in_thirds(&image, header, [width, height])?,
+        false => pixels(&image, header, reduction, allowance)?,
     };
     let image = image_of(width, height, header.depth.into(), pixels);
     Fit::take_image(fits, 0, image.ok_or_else(|| damaged(HEADERS_DISAGREE))?);
@@ -182,9 +183,7 @@ fn pixels_in_thirds(file: &[u8], header: Header, size: [u32; 2]) -> Result<Vec<u
             )
     });
     if !is_ours {
-        return Err(PhotoError::Unsupported(
-            "this JPEG's colours are sampled oddly; save it again",
-        ));
+        return Err(ODD_SAMPLING);
     }
     decoder.scale(size[0] as u16, size[1] as u16).map_err(damaged)?;
     decoder.decode().map_err(damaged)

@@ -6,15 +6,20 @@ use std::ops::{Range, RangeInclusive};
 use fearless_simd::{Level, dispatch};
 
 use super::usual_tables::USUAL_TABLES;
-use crate::file::{ARITHMETIC_FRAME, END_OF_IMAGE, START_OF_SCAN, bytes_at, jpeg_segments};
+use crate::file::{
+    ARITHMETIC_FRAME, END_OF_IMAGE, PROGRESSIVE_ARITHMETIC_FRAME, START_OF_SCAN, bytes_at,
+    jpeg_segments,
+};
 use crate::jpeg_frame::density;
 
 const PROGRESSIVE_FRAME: u8 = 0xC2;
 pub const HUFFMAN_TABLES: u8 = 0xC4;
+const CONDITIONING: u8 = 0xCC;
 const FIRST_RESTART: u8 = 0xD0;
 const LAST_RESTART: u8 = 0xD7;
 const START_OF_IMAGE: u8 = 0xD8;
 pub const RESTART_INTERVAL: u8 = 0xDD;
+const USUAL_CONDITIONING: [[u8; 4]; 2] = [[0x10; 4], [5; 4]];
 /// The decoder takes no more.
 const MOST_SCANS: usize = 100;
 
@@ -32,6 +37,10 @@ pub struct Scan<'a> {
     pub units: [usize; 2],
     /// The DC and the AC table of each block in a unit.
     pub blocks: Vec<[HuffmanTable<'a>; 2]>,
+    /// Those tables' numbers.
+    pub tables: Vec<[usize; 2]>,
+    /// What an arithmetic coding has in place of each DC and each AC table.
+    pub conditioning: [[u8; 4]; 2],
     /// The place in the frame of each of those blocks' components.
     pub owners: Vec<usize>,
     /// The coefficients that it has.
@@ -54,10 +63,13 @@ impl Scan<'_> {
 pub fn find(file: &[u8]) -> Option<Vec<Scan<'_>>> {
     let (mut frame, mut coding, mut at) = (None, Coding::default(), file.len());
     coding.read(HUFFMAN_TABLES, USUAL_TABLES)?;
+    coding.conditioning = USUAL_CONDITIONING;
     // Look only after the segments before the scan: a thumbnail in one has markers of its own.
     for (marker, segment) in jpeg_segments(file) {
         match marker {
-            0xC0..=PROGRESSIVE_FRAME | ARITHMETIC_FRAME if frame.is_none() => {
+            0xC0..=PROGRESSIVE_FRAME | ARITHMETIC_FRAME | PROGRESSIVE_ARITHMETIC_FRAME
+                if frame.is_none() =>
+            {
                 frame = Frame::read(marker, segment)
             }
             START_OF_SCAN => at -= segment.len(),
@@ -105,6 +117,7 @@ pub fn next_marker(file: &[u8], mut from: usize) -> Option<(usize, u8)> {
 struct Coding<'a> {
     /// Four for DC, and four for AC.
     tables: [[HuffmanTable<'a>; 4]; 2],
+    conditioning: [[u8; 4]; 2],
     restart_interval: usize,
     is_odd: bool,
 }
@@ -114,6 +127,11 @@ impl<'a> Coding<'a> {
         if marker == RESTART_INTERVAL {
             self.restart_interval = number_at(segment, 0)?;
             self.is_odd |= segment.len() > 2;
+        }
+        if marker == CONDITIONING {
+            for &[name, value] in segment.as_chunks().0 {
+                self.conditioning[usize::from(name >> 4 & 1)][usize::from(name & 3)] = value;
+            }
         }
         while marker == HUFFMAN_TABLES
             && let Some([name, counts @ ..]) = bytes_at::<17>(segment, 0)
@@ -146,7 +164,7 @@ impl<'a> Frame<'a> {
         let components = segment.get(6..6 + 3 * usize::from(*segment.get(5)?))?.as_chunks().0;
         let densest = |axis| components.iter().map(|it| density(it)[axis]).fold(1, usize::max);
         Some(Self {
-            is_progressive: marker == PROGRESSIVE_FRAME,
+            is_progressive: matches!(marker, PROGRESSIVE_FRAME | PROGRESSIVE_ARITHMETIC_FRAME),
             size: [number_at(segment, 3)?, number_at(segment, 1)?],
             components,
             densest: [0, 1].map(densest),
@@ -169,6 +187,7 @@ impl<'a> Frame<'a> {
 
         let (mut blocks, mut units_in_a_full_one) = (Vec::new(), [1, 1]);
         let (mut others, mut owners) = (Vec::from_iter(0..self.components.len()), Vec::new());
+        let mut numbers = Vec::new();
         for &[name, tables] in members.as_chunks().0 {
             // Some encoders give every component the same name.
             let index =
@@ -185,6 +204,7 @@ impl<'a> Frame<'a> {
             let tables = [coding.tables[0][dc], coding.tables[1][ac]];
             blocks.extend(std::iter::repeat_n(tables, sampling[0] * sampling[1]));
             owners.resize(blocks.len(), index);
+            numbers.resize(blocks.len(), [dc, ac]);
         }
         let units = [0, 1].map(|axis| {
             (self.size[axis] * units_in_a_full_one[axis]).div_ceil(8 * self.densest[axis])
@@ -210,6 +230,8 @@ impl<'a> Frame<'a> {
             last_interval,
             units,
             blocks,
+            tables: numbers,
+            conditioning: coding.conditioning,
             owners,
             band,
             bits: [bits >> 4, bits & 15],
