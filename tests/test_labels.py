@@ -5,6 +5,7 @@ import json
 import onnx
 import pytest
 
+from open_bugs import final_check, open_bug
 from tailcut.train import Unusable
 from tailcut.train.model import Model
 from test_recipes import deployed, saved_model
@@ -179,6 +180,24 @@ def test_a_map_whose_keys_could_be_folders_is_never_reordered(tmp_path, file, wr
             read(keys)
     assert read(range(1, 13)) == [f"name {key}" for key in range(1, 13)]
     assert read(range(11, -1, -1)) == [f"name {key}" for key in range(12)]
+
+
+@open_bug("the same file could name a data set's folders, or be a table with spaces")
+@pytest.mark.parametrize("file", ["labels.json", "labels.txt"])
+def test_sound_labels_need_no_flag(nodes, tmp_path, file):
+    model = bare_ending_in(tmp_path / "m.onnx", widened("raw", "y", 12), ["y"])
+    names = [f"{maker} {707 + 10 * key} {key + 2}00" for key, maker in enumerate("ABCDEFGHIJKL")]
+    by_key = json.dumps({str(key): name for key, name in enumerate(names)}, sort_keys=True)
+    (labels := tmp_path / file).write_text(by_key if "json" in file else "\n".join(names))
+    plain = nodes.run("deploy", model, "--form=logits", "--labels", labels, check=False)
+
+    hint, flags = "`--labels-column`", ["--labels-column=line"]
+    if "json" in file:
+        labels.write_text(f'{{"id2label": {by_key}}}')
+        hint, flags = "`id2label`", []
+    assert hint in plain.stderr or not plain.returncode
+    nodes.run("deploy", model, "--name=other", "--form=logits", "--labels", labels, *flags)
+    final_check(not plain.returncode, plain.stderr)
 
 
 def test_id2label_is_read_by_its_keys_as_transformers_sorts_them(tmp_path):

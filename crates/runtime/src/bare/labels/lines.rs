@@ -1,5 +1,7 @@
 //! One name on each line, numbered or not.
 
+use std::collections::HashSet;
+
 use anyhow::{Result, anyhow, bail, ensure};
 
 use super::order::{self, Entry, Numbers};
@@ -11,6 +13,8 @@ const QUOTES: [char; 2] = ['"', '\''];
 /// Beside the words that head a table's names, these begin or end a list in a spreadsheet.
 const AROUND_A_LIST: &[&str] =
     &["category", "categories", "keyword", "keywords", "total", "grandtotal", "sum", "count"];
+
+const NAMES_FOR_A_NAMESAKE: usize = 12;
 
 type Split = fn(&str) -> Option<Entry>;
 
@@ -157,6 +161,14 @@ pub fn ensure_only_names(names: &[String]) -> Result<()> {
     Ok(())
 }
 
+/// For a column whose heading is known.
+pub fn ensure_no_total(names: &[String]) -> Result<()> {
+    match names.last().filter(|it| table::is_one_of(it, AROUND_A_LIST)) {
+        Some(last) => bail!("{last:?} could be a label or a total; delete a total's row"),
+        None => Ok(()),
+    }
+}
+
 /// Whether a list of quoted names begins on this line.
 fn opens_a_literal(line: &str) -> bool {
     let is_list = |rest: &str| {
@@ -199,8 +211,12 @@ fn numbered(lines: &[&str], has_heading: bool) -> Result<Option<Vec<String>>> {
             bail!("most lines have a number, and the line {line:?} has none");
         }
         let has_two = lines.iter().all(|it| number_first(it).and(number_last(it)).is_some());
-        // In `Grade - 0` and `Grade - 1`, only the numbers tell the classes apart.
-        let are_alike = entries.len() > 1 && entries.iter().all(|entry| entry.1 == entries[0].1);
+        // In `0 people` and `2 people`, only the numbers tell the classes apart. A long list may have
+        // a few namesakes, as ImageNet's has two cranes, and a list with a sign may have many.
+        let distinct = HashSet::<_>::from_iter(entries.iter().map(|entry| &entry.1)).len();
+        let are_alike = entries.len() > 1 && distinct == 1
+            || highest_first == 0
+                && NAMES_FOR_A_NAMESAKE * (entries.len() - distinct) > entries.len();
         if has_two || are_alike || first > Some(highest_first) {
             return Err(in_doubt(lines[lines.len() - 1]));
         }

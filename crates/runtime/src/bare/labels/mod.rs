@@ -60,11 +60,17 @@ pub fn read_all(file: &Path, column: Option<&str>) -> Result<Vec<String>> {
 }
 
 fn unusable(file: &Path, problem: anyhow::Error) -> anyhow::Error {
+    let kind = file.extension().unwrap_or_default().to_ascii_lowercase();
+    let choice = match ["json", "yaml", "yml"].iter().any(|it| kind == *it) {
+        true => "if its keys are the classes' places, put the map under a key `id2label`".into(),
+        false => format!(
+            "pass `--labels-column` with the heading or the number of the column of names, or \
+             with `{WHOLE_LINE}` if each whole line is a name"
+        ),
+    };
     anyhow!(
         "cannot use the labels in `{}`: {problem:#}\n\
-         hint: pass `--labels-column` with the heading or the number of the column of names, or \
-         with `{WHOLE_LINE}` if each whole line is a name. Or save the names as a JSON list in \
-         UTF-8, in the order of the model's scores",
+         hint: {choice}. Or save the names as a JSON list in UTF-8, in the order of the model's scores",
         file.display()
     )
 }
@@ -76,7 +82,12 @@ fn read(file: &Path, column: Option<&str>, classes: Option<usize>) -> Result<Vec
     let is_csv = kind == "csv" || kind == "tsv";
     match column {
         Some(WHOLE_LINE) => return Ok(lines::whole(&text, classes)),
-        Some(column) => return table::read_column(&text, column, classes.is_some()),
+        Some(column) => {
+            let names = table::read_column(&text, column, classes.is_some())?;
+            return classes
+                .map_or_else(|| lines::ensure_no_total(&names), |_| Ok(()))
+                .map(|()| names);
+        }
         None if kind == "yaml" || kind == "yml" => return Tree::yaml(&text)?.names(None),
         None => {}
     }
@@ -126,5 +137,23 @@ mod tests {
         assert_eq!(read("a.csv", "cat\ndog", Some("line")), both);
         assert_eq!(read("a.txt", "Animals\ncat\ndog", None), None);
         assert_eq!(read("a.csv", "name,photos\ncat,40\ndog,90\nTotal,130", None), None);
+        assert_eq!(read("a.csv", "name,photos\ncat,40\ndog,90\nTotal,130", Some("name")), None);
+        assert_eq!(read("a.csv", "id,name\n1,cat\n2,dog", Some("2")), both);
+        for (text, column) in [
+            ("german,english,\nKatze,cat,\nHund,dog,", "2"),
+            ("animal,2025,2026\ncat,500,700\ndog,20,10", "1"),
+            ("horse,\ncat,30\ndog,120", "1"),
+        ] {
+            assert_eq!(read("a.csv", text, Some(column)), None, "{text}");
+        }
+    }
+
+    #[test]
+    fn numbers_that_alone_tell_names_apart_are_not_taken_off() {
+        let (file, text) =
+            (tempfile::NamedTempFile::new().unwrap(), "0 people\n1 person\n2 people");
+        std::fs::write(&file, text).unwrap();
+        assert!(read(file.path(), None, Some(3)).is_err());
+        assert_eq!(read(file.path(), Some(WHOLE_LINE), Some(3)).unwrap().join("\n"), text);
     }
 }

@@ -100,11 +100,10 @@ pub fn read_column(text: &str, wanted: &str, are_counted: bool) -> Result<Vec<St
         None => columns.iter().position(|it| it.heading.as_deref().is_some_and(is_wanted)),
     };
     let at = at.with_context(|| format!("it has no column `{wanted}`"))?;
-    let may_be_headed = |it: &Column| it.heading.is_none() && it.is_text() && !it.has_ids();
     ensure!(
-        are_counted || !columns.iter().all(may_be_headed),
-        "{:?} could be a heading or a label; name the column by its heading, and add one if it has none",
-        columns[at].cells[0]
+        are_counted || number.is_none() || columns[at].heading.as_deref().is_some_and(heads_names),
+        "nothing shows whether its first row is a heading or a label; name the column by its \
+         heading, and add one if it has none"
     );
     in_order(columns, at, true).map(super::lines::unquoted)
 }
