@@ -347,6 +347,16 @@ def test_a_numbered_folder_is_not_taken_for_something_else(nodes, tmp_path):
     assert "a bundle is a whole folder" in refusal(half_copied)
 
 
+@pytest.mark.parametrize(("given", "export"), [("2027", "model.onnx"), ("net", "1/model.onnx")])
+def test_a_number_does_not_put_an_old_export_before_the_weights(nodes, tmp_path, given, export):
+    (old := tmp_path / given / export).parent.mkdir(parents=True)
+    shutil.copy(DEMO_BUNDLE / "model.onnx", old)
+    (tmp_path / given / "config.json").write_text("{}")
+    (tmp_path / given / "model.safetensors").touch()
+    # These weights are none, so only the exporter can fail on them.
+    assert "cannot export" in nodes.run("deploy", tmp_path / given, check=False).stderr
+
+
 def follow_up(folder, *flags, program=TAILCUT) -> tuple[str, dict]:
     """What `tailcut up` says before its `curl` command, and the answer to that."""
     up = [program, "up", *flags]

@@ -68,7 +68,8 @@ pub fn find(path: &Path, labels: &Labels) -> Result<Option<Source>> {
     }
     let file = match triton::model_file(path) {
         _ if is_file => Some(path.to_owned()),
-        // A folder of checkpoints is named by a number too.
+        // A folder of checkpoints is named by a number too, or holds such folders.
+        _ if has_config && WEIGHTS.iter().any(has) => None,
         Err(_) if has_config => None,
         file => file?,
     };
