@@ -54,7 +54,7 @@ async fn tag(args: &Args, source: &Source) -> Result<()> {
     let fleet = Fleet::connect(args).await?;
     let file = Output::lock(&args.out)?;
     let trial = if file.metadata()?.len() > 0 { fleet.trial_line().await? } else { None };
-    let (mut output, done) = Output::read(file, &args.out, &args.models, trial.as_ref())?;
+    let (mut output, mut done) = Output::read(file, &args.out, &args.models, trial.as_ref())?;
     let bar = ProgressBar::no_length().with_style(ProgressStyle::with_template(match source {
         Source::Stdin { .. } => "{human_pos} files, {per_sec}",
         _ => "{wide_bar} {human_pos} of {human_len} files, {per_sec}, {eta} left",
@@ -69,7 +69,8 @@ async fn tag(args: &Args, source: &Source) -> Result<()> {
         if matches!(source, Source::Folder(_)) { (0, 0) } else { (OBJECTS_AHEAD, KIB_AHEAD) };
     let most_held = (at_once + ahead).min(most_open);
 
-    let earlier = done.count;
+    let origin = source.origin();
+    done.moved_to = origin.clone().filter(|_| args.moved);
     let to_do = ToDo::new(source.clone(), &output.paths(), done);
     let (counted, total, (found, mut files)) =
         (to_do.clone(), bar.clone(), mpsc::channel(most_held));
@@ -82,7 +83,6 @@ async fn tag(args: &Args, source: &Source) -> Result<()> {
     let [held, sent, turns] = [most_kib + kib_ahead, most_kib, at_once].map(Semaphore::new);
     let most_bytes = u64::from(args.max_body_mb) << 20;
     let (under_way, busy_since) = (Cell::new(0), Cell::new(Instant::now()));
-    let origin = source.origin();
     let origin_of = |path: &Path| origin.as_deref().filter(|_| path.is_relative() && !is_url(path));
     let tag_one = async |mut file: File| {
         if file.bytes.is_none() {
@@ -124,6 +124,7 @@ async fn tag(args: &Args, source: &Source) -> Result<()> {
     );
 
     let (mut tagged, mut failed, mut left) = (0, 0, 0);
+    let mut unchanged = 0;
     let (mut reported, patience) = (Instant::now(), Duration::from_secs(args.give_up_s));
     let record_all = async {
         loop {
@@ -144,7 +145,7 @@ async fn tag(args: &Args, source: &Source) -> Result<()> {
             match &outcome {
                 Outcome::Tagged(_) => tagged += 1,
                 Outcome::Failed(_) => failed += 1,
-                Outcome::Unchanged => {}
+                Outcome::Unchanged => unchanged += 1,
                 Outcome::Left(why) => {
                     left += 1;
                     if left <= MOST_NAMED {
@@ -153,7 +154,12 @@ async fn tag(args: &Args, source: &Source) -> Result<()> {
                 }
             }
             let origin = origin_of(&file.path);
-            record(&mut output, file, origin, sha256, outcome)?;
+            match (&outcome, file.earlier.filter(|it| it.is_from_elsewhere(origin)).zip(origin)) {
+                (Outcome::Unchanged, Some((line, origin))) if args.moved => {
+                    output.adopt(line, origin)?;
+                }
+                _ => record(&mut output, file, origin, sha256, outcome)?,
+            }
             bar.inc(1);
             if bar.is_hidden() && reported.elapsed() >= REPORT_EVERY {
                 reported = Instant::now();
@@ -166,7 +172,7 @@ async fn tag(args: &Args, source: &Source) -> Result<()> {
     let recorded = record_all.await;
     bar.finish_and_clear();
     let finished = output.finish();
-    recorded.and(finished)?;
+    let earlier = recorded.and_then(|passed_over| finished.map(|()| passed_over))? + unchanged;
     eprintln!(
         "tagged {tagged} files in {:.1} s, and {failed} more have an `error`. {earlier} had a line already.",
         bar.elapsed().as_secs_f64()

@@ -20,7 +20,8 @@ const CLOCK_STEP: Duration = Duration::from_secs(2);
 pub struct Done {
     /// Each path's latest line.
     lines: Index,
-    pub count: u64,
+    /// With `--moved`, the origin that lines from elsewhere are to be given.
+    pub moved_to: Option<String>,
     /// The entries of [`Checked`](crate::checked::Checked).
     pub checked: Option<Index>,
 }
@@ -31,6 +32,8 @@ pub struct Earlier {
     pub number: u64,
     says: Says,
     origin: Option<Hash>,
+    start: u64,
+    length: u32,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -42,8 +45,6 @@ enum Says {
     /// As release 0.4 wrote them.
     TagsOfUnknownContent {
         text: Hash,
-        start: u64,
-        length: u32,
         labels: u32,
     },
     /// An error, or not the tags that this run asks for.
@@ -94,14 +95,12 @@ impl Earlier {
                 Says::TooLittle { text: hash(text), sha256 }
             }
             Some(it) => Says::Tags { sha256: hash(it), stamp: line.stamp.as_ref().map(hash) },
-            None => Says::TagsOfUnknownContent {
-                text: hash(text),
-                start: place.start,
-                length: (place.end - place.start) as u32,
-                labels: line.most_labels() as u32,
-            },
+            None => {
+                Says::TagsOfUnknownContent { text: hash(text), labels: line.most_labels() as u32 }
+            }
         };
-        Self { number, says, origin: line.origin.as_ref().map(hash) }
+        let (start, length) = (place.start, (place.end - place.start) as u32);
+        Self { number, says, origin: line.origin.as_ref().map(hash), start, length }
     }
 
     /// Makes it the latest line of its `path`, and gives the one that was.
@@ -128,10 +127,14 @@ impl Earlier {
         matches!(self.says, Says::TooLittle { sha256, .. } if sha256 == Some(hash(content)))
     }
 
-    /// Where it is in the output, if only the model can tell whose tags it has.
-    pub fn to_check(self) -> Option<Range<u64>> {
-        let Says::TagsOfUnknownContent { start, length, .. } = self.says else { return None };
-        Some(start..start + u64::from(length))
+    /// In the output.
+    pub fn place(self) -> Range<u64> {
+        self.start..self.start + u64::from(self.length)
+    }
+
+    /// Whether only the model can tell whose tags it has.
+    pub fn needs_check(self) -> bool {
+        matches!(self.says, Says::TagsOfUnknownContent { .. })
     }
 
     pub fn labels_to_check(self) -> u32 {
@@ -150,8 +153,8 @@ impl Earlier {
 }
 
 impl Done {
-    pub fn new(lines: Index, count: u64) -> Self {
-        Self { lines, count, checked: None }
+    pub fn new(lines: Index) -> Self {
+        Self { lines, moved_to: None, checked: None }
     }
 
     pub fn line_of(&self, path: &Path) -> Result<Option<Earlier>> {
@@ -161,6 +164,7 @@ impl Done {
 
     /// Whether the line's tags are known to be those of the file with this `stamp`.
     pub fn holds(&self, line: Option<Earlier>, stamp: impl Fn() -> Option<String>) -> Result<bool> {
+        let line = line.filter(|it| !it.is_from_elsewhere(self.moved_to.as_deref()));
         let Some(line) = line else { return Ok(false) };
         let entry = || line.checked_entry(&stamp()?);
         match self.checked.as_ref().and_then(|checked| Some((checked, entry()?))) {

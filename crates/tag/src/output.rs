@@ -54,11 +54,10 @@ impl Output {
     ) -> Result<(Self, Done)> {
         let (whole, outdated) = (fs::canonicalize(path)?, RoaringTreemap::new());
         let mut output = Self { file, path: whole.clone(), checked: None, outdated };
-        let (lines, (count, to_check)) =
-            Index::build(whole.parent().expect("it is a file's"), |lines| {
-                output.read_lines(lines, path, models, trial)
-            })?;
-        let mut done = Done::new(lines, count);
+        let (lines, to_check) = Index::build(whole.parent().expect("it is a file's"), |lines| {
+            output.read_lines(lines, path, models, trial)
+        })?;
+        let mut done = Done::new(lines);
         if to_check > 0 {
             let [.., path] = output.paths();
             (output.checked, done.checked) = Some(Checked::open(&path)?).unzip();
@@ -66,14 +65,14 @@ impl Output {
         Ok((output, done))
     }
 
-    /// Gives the number of paths, and how many of their latest lines do not name their content.
+    /// Gives how many of the paths' latest lines do not name their content.
     fn read_lines(
         &mut self,
         lines: &mut Draft,
         path: &Path,
         models: &[String],
         trial: Option<&Line>,
-    ) -> Result<(u64, u64)> {
+    ) -> Result<u64> {
         let (shown, mut file) = (path.display(), &self.file);
         let (mut reader, mut text) = (BufReader::new(file), Vec::new());
         let (mut count, mut to_check, mut length, mut is_ended) = (0, 0, 0, true);
@@ -95,8 +94,8 @@ impl Output {
                     let before = latest.add_to(lines, line.path())?;
                     self.outdated.extend(before.map(|it| it.number));
                     count += u64::from(before.is_none());
-                    to_check += u64::from(latest.to_check().is_some());
-                    to_check -= u64::from(before.and_then(Earlier::to_check).is_some());
+                    to_check += u64::from(latest.needs_check());
+                    to_check -= u64::from(before.is_some_and(Earlier::needs_check));
                 }
                 Err(_) if json.is_empty() => {}
                 Err(_) if reader.fill_buf()?.is_empty() && is_cut_short(&text, count == 0) => {
@@ -113,7 +112,7 @@ impl Output {
         if !is_ended {
             file.write_all(b"\n")?;
         }
-        Ok((count, to_check))
+        Ok(to_check)
     }
 
     /// Itself, the file for the lines that no longer hold, and that of [`Checked`].
@@ -123,10 +122,28 @@ impl Output {
 
     /// Whether a `line` that does not name its content has these `tags`.
     pub fn has_tags(&self, line: Earlier, tags: &str) -> Result<bool> {
-        let Some(place) = line.to_check() else { return Ok(false) };
+        Ok(line.needs_check()
+            && are_alike(
+                &serde_json::from_str(&self.text_of(line)?)?,
+                &serde_json::from_str(tags)?,
+            ))
+    }
+
+    fn text_of(&self, line: Earlier) -> Result<String> {
+        let place = line.place();
         let mut text = vec![0; (place.end - place.start) as usize];
         self.file.read_exact_at(&mut text, place.start)?;
-        Ok(are_alike(&serde_json::from_slice(bare(&text))?, &serde_json::from_str(tags)?))
+        Ok(str::from_utf8(bare(&text))?.into())
+    }
+
+    /// Writes a `line` again, for the same photo in a folder that has moved to this `origin`.
+    pub fn adopt(&mut self, line: Earlier, origin: &str) -> Result<()> {
+        let text = self.text_of(line)?;
+        let old = Line::parse(text.as_bytes())?.origin.context("it has no origin")?;
+        let (before, rest) = text.split_at(text.find("\"origin\"").unwrap_or(0));
+        self.add(&format!("{before}{}", rest.replacen(&old, origin, 1)))?;
+        self.outdate(line);
+        Ok(())
     }
 
     /// The `line` holds for the file with this `stamp`.

@@ -1,5 +1,6 @@
 //! Finds the files that may have no tags yet: in a folder, in a bucket, or named on stdin.
 
+use std::cell::Cell;
 use std::collections::HashMap;
 use std::ffi::OsStr;
 use std::fs::{self, Metadata};
@@ -15,7 +16,7 @@ use tailcut_objects::{Bucket, is_url};
 use walkdir::WalkDir;
 
 use crate::Args;
-use crate::done::{Done, object_stamp, stamp};
+use crate::done::{Done, Earlier, object_stamp, stamp};
 use crate::file::{File, Place, no_file, unread};
 use crate::fleet::Outcome;
 use crate::index::Index;
@@ -44,6 +45,8 @@ pub struct ToDo {
     outputs: Vec<(u64, u64)>,
     output_folder: PathBuf,
     done: Arc<Done>,
+    /// The files whose lines were found to hold, by this copy's walk.
+    passed_over: Cell<u64>,
 }
 
 fn identity(file: &Metadata) -> (u64, u64) {
@@ -108,7 +111,7 @@ impl ToDo {
         let output_folder =
             outputs.first().and_then(|it| it.parent()).map(Into::into).unwrap_or_default();
         let outputs = outputs.iter().flat_map(fs::metadata).map(|it| identity(&it)).collect();
-        Self { source, outputs, output_folder, done: done.into() }
+        Self { source, outputs, output_folder, done: done.into(), passed_over: Cell::new(0) }
     }
 
     /// `None` for stdin, which can be read only once.
@@ -121,11 +124,12 @@ impl ToDo {
             count += 1;
             Ok(())
         });
-        counted.ok().map(|()| count)
+        counted.ok().map(|_| count)
     }
 
-    /// In no order, since sorting would hold a whole listing in memory. Links are followed.
-    pub fn walk(&self, mut found: impl FnMut(File) -> Result<()>) -> Result<()> {
+    /// In no order, since sorting would hold a whole listing in memory. Links are followed. It
+    /// gives the number of files that it passed over, since their lines hold.
+    pub fn walk(&self, mut found: impl FnMut(File) -> Result<()>) -> Result<u64> {
         let mut offer = |file: Option<File>| file.map_or(Ok(()), &mut found);
         match &self.source {
             Source::Folder(folder) => {
@@ -137,7 +141,7 @@ impl ToDo {
                 let path =
                     Path::new(object.key.strip_prefix(prefix).unwrap_or(&object.key)).to_owned();
                 let earlier = self.done.line_of(&path)?;
-                if self.done.holds(earlier, || object_stamp(&object))? {
+                if self.passes_over(earlier, || object_stamp(&object))? {
                     return Ok(());
                 }
                 let place = Place::Object(bucket.clone(), object.key);
@@ -161,6 +165,17 @@ impl ToDo {
                 read_all.map(drop)
             }
         }
+        .map(|()| self.passed_over.take())
+    }
+
+    fn passes_over(
+        &self,
+        line: Option<Earlier>,
+        stamp: impl Fn() -> Option<String>,
+    ) -> Result<bool> {
+        let holds = self.done.holds(line, stamp)?;
+        self.passed_over.update(|it| it + u64::from(holds));
+        Ok(holds)
     }
 
     fn in_folder(
@@ -210,7 +225,7 @@ impl ToDo {
         let earlier = self.done.line_of(path)?;
         let (bytes, place) = match metadata {
             Ok(it) if self.outputs.contains(&identity(&it)) => return Ok(None),
-            Ok(it) if self.done.holds(earlier, || stamp(&it))? => return Ok(None),
+            Ok(it) if self.passes_over(earlier, || stamp(&it))? => return Ok(None),
             Ok(it) if it.is_file() => (it.len(), Ok(Place::Disk(whole.into()))),
             Ok(it) if it.is_dir() => (0, Err(no_file("it is a folder"))),
             // Opening a pipe might never end.
@@ -254,7 +269,7 @@ mod tests {
         let path = folder.path().join("photo");
         symlink(concat!(env!("CARGO_MANIFEST_DIR"), "/Cargo.toml"), &path).unwrap();
         let walked = stamp(&fs::metadata(&path).unwrap());
-        let done = Done::new(Index::build(folder.path(), |_| Ok(())).unwrap().0, 0);
+        let done = Done::new(Index::build(folder.path(), |_| Ok(())).unwrap().0);
         let mut files = Vec::new();
         let to_do = ToDo::new(Source::Folder(folder.path().into()), &[], done);
         let found = |file| {
