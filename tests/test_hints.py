@@ -9,9 +9,11 @@ from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
+import tritonclient.http
 
 from clients import request
 from fleets import DEMO_BUNDLE, TAILCUT, copy_of, wait_until
+from monitoring import metric
 from tailcut.client import Client, Refused
 from test_train_derived import Mobile, export
 from test_tune import SCALING, Residual, photos  # noqa: F401
@@ -192,3 +194,38 @@ def test_eval_gives_the_accuracy_of_a_bundle_with_no_parity_model(nodes, photos,
     result = json.loads(nodes.run("eval", out, "--data", tmp_path / "sorted", "--json").stdout)
     assert (result["images"], result["base_top1"]) == (120, 1)
     assert "named after its class" in nodes.run("eval", out, "--data", photos, check=False).stderr
+
+
+def test_deploy_goes_by_the_frontends_deadline(nodes):
+    nodes.run("deploy", DEMO_BUNDLE)
+    nodes.frontend(deadline_ms=230)
+    said = nodes.run("deploy", DEMO_BUNDLE / "model.onnx", "--name=bare").stderr
+    assert "of a 230 ms deadline" in said
+
+
+def test_a_slow_bundle_in_int8_is_not_sent_to_tune(nodes, photos, tmp_path):  # noqa: F811
+    model, bundle = export(tmp_path, Residual()), tmp_path / "int8"
+    flags = ["--serve=int8", "--weights=none", "--name=net", *SCALING]
+    nodes.run("train", f"--model={model}", f"--data={photos}", f"--out={bundle}", *flags)
+    nodes.run("deploy", bundle)
+    nodes.run("configure", "net", "--default-deadline-ms=1")
+    said = nodes.run("deploy", bundle).stderr
+    assert "allow a longer deadline" in said and "tailcut tune" not in said
+
+
+def test_errors_name_only_what_would_help(nodes, tmp_path):
+    assert "write `hf://timm/net`" in nodes.run("deploy", "timm/net", check=False).stderr
+    vector = nodes.run("deploy", DEMO_BUNDLE / "model.onnx", "--name=v", "--form=embedding")
+    assert "labels" not in vector.stderr
+    (store := tmp_path / "state/store").mkdir(parents=True)
+    (store / "ledger.xls").touch()
+    said = nodes.run("up", f"--state={store.parent}", check=False).stderr
+    assert "pass a new folder to `--state`" in said and "--store" not in said
+
+
+def test_tritonclient_can_ask_for_background_work(start_fleet, images):
+    fleet = start_fleet(policy="plain")
+    tensor = tritonclient.http.InferInput("image", [1, 1, 28, 28], "UINT8")
+    with tritonclient.http.InferenceServerClient(fleet.http) as client:
+        client.infer("fashion", [tensor.set_data_from_numpy(images[:1])], priority="background")
+    assert metric(fleet.http, "tailcut_queries_total", priority="background", kind="exact") == 1

@@ -4,6 +4,7 @@ use std::fmt;
 use std::path::Path;
 
 use serde::Serialize;
+use tailcut_bundle::Manifest;
 
 use crate::hints::quoted;
 
@@ -31,12 +32,23 @@ impl Timing {
         let out = outs.into_iter().find(|it| !Path::new(it).exists()).unwrap_or_default();
         format!(
             "find a quicker way to serve it with `tailcut tune {} --data PHOTOS --name {name} \
-             --deadline-ms {} --out {out}`, where PHOTOS is a folder of your photos; or allow a \
-             longer deadline with `{deadline_flag} {}`",
+             --deadline-ms {} --out {out}`, where PHOTOS is a folder of your photos; or {}",
             source.join(" "),
             self.deadline_ms.ceil(),
-            self.enough_ms()
+            self.longer(deadline_flag)
         )
+    }
+
+    /// As [`Self::remedy`], which has no quicker way to find for a model that we have quantised.
+    pub fn remedy_for(self, manifest: &Manifest, source: &[String], deadline_flag: &str) -> String {
+        match manifest.measured.original {
+            Some(_) => self.longer(deadline_flag),
+            None => self.remedy(&manifest.model, source, deadline_flag),
+        }
+    }
+
+    fn longer(self, deadline_flag: &str) -> String {
+        format!("allow a longer deadline with `{deadline_flag} {}`", self.enough_ms())
     }
 }
 

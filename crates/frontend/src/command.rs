@@ -167,6 +167,7 @@ async fn serve(args: Args) -> anyhow::Result<()> {
     let mut member =
         Member::frontend(&name, &args.advertise.unwrap_or_else(|| address.to_string()));
     member.metrics = Some(metrics.advertised(&member.address));
+    member.deadline_us = Some(args.edge.deadline().as_micros() as u64);
     let node = Node::start(&args.node, member, view.clone())?;
     let http = http.listen().with_context(|| taken(address, "--http"))?;
     let grpc = grpc.listen().with_context(|| taken(grpc_address, "--grpc"))?;

@@ -131,9 +131,19 @@ pub fn fewest_servers(workload: &Workload, settings: &Settings, target: f64) -> 
     bisect(0, 2 * workload.fleet.servers, |servers| Need::on(servers, workload, settings, target))
 }
 
-/// It takes it that more servers never hurt.
+/// It takes it that more servers never hurt. One unlucky run of the largest fleet must not end the
+/// search, so if that misses the target, two smaller ones are tried.
 pub(crate) fn bisect(mut too_few: usize, mut enough: usize, on: impl Fn(usize) -> Need) -> Need {
     let mut best = on(enough);
+    let middle = too_few.midpoint(enough);
+    for servers in [middle.midpoint(enough), middle] {
+        if !best.meets_target
+            && (too_few + 1..enough).contains(&servers)
+            && let trial @ Need { meets_target: true, .. } = on(servers)
+        {
+            (best, enough) = (trial, servers);
+        }
+    }
     while best.meets_target && too_few + 1 < enough {
         let servers = too_few.midpoint(enough);
         match on(servers) {
@@ -219,5 +229,23 @@ fn advice(hedge: &Need, others: &[Need], int8_time: f64) -> String {
             "{premise}, plain hedging needs only {servers} servers. That is all you need, with no \
              parity model,\nif int8 is accurate enough: `tailcut tune` measures both."
         )
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_unlucky_run_of_the_largest_fleet_does_not_end_the_search() {
+        let search = |meets: fn(usize) -> bool| {
+            let need = bisect(0, 24, |servers| {
+                let (policy, meets_target) = ("auto", meets(servers));
+                Need { policy, meets_target, servers, missed: 0.0, good: 1.0, cost: 1.0 }
+            });
+            (need.meets_target, need.servers)
+        };
+        assert_eq!(search(|it| (11..24).contains(&it)), (true, 11));
+        assert_eq!(search(|_| false), (false, 24));
     }
 }

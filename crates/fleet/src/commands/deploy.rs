@@ -182,17 +182,24 @@ async fn compare_with_deadline(
     source: &[String],
 ) -> Result<()> {
     let manifest = bundle.manifest();
-    let settings = Settings::of(&*args.store.address().open()?, &manifest.model).await?;
+    let store = &*args.store.address().open()?;
+    let deadline_ms = match Settings::of(store, &manifest.model).await?.defaults.deadline_ms() {
+        None => {
+            let nodes = Report::list(store).await?;
+            nodes.iter().filter_map(|it| it.member.deadline_us).min().map(|it| it as f64 / 1e3)
+        }
+        own => own,
+    };
     let timing = Timing {
         inference_ms: took.as_secs_f64() * 1e3,
-        deadline_ms: settings.defaults.deadline_ms().unwrap_or(Defaults::DEADLINE_MS),
+        deadline_ms: deadline_ms.unwrap_or(Defaults::DEADLINE_MS),
     };
     eprintln!("note: on one core here, the model {timing}");
     if !timing.fits() {
         let flag = timing::configure_deadline(&manifest.model);
-        let remedy = complete(&timing.remedy(&manifest.model, source, &flag));
+        let remedy = complete(&timing.remedy_for(manifest, source, &flag));
         eprintln!("hint: {}", timing::beside_sharing(&remedy));
-        if settings.defaults.deadline_ms().is_none() {
+        if deadline_ms.is_none() {
             eprintln!("note: ignore that if your frontends have a longer `--deadline-ms`");
         }
     }

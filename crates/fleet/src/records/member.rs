@@ -48,6 +48,9 @@ pub struct Member {
     /// It passes [failed inputs](tailcut_core::rumours) on along its links, as release 0.6 does not.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub gossips: bool,
+    /// A frontend's, for a model that has none of its own. Release 0.6 does not say it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub deadline_us: Option<u64>,
     /// Where its metrics are served.
     pub metrics: Option<String>,
     /// A node that leaves says so, because a key that merely vanishes proves little.

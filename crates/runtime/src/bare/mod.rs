@@ -111,6 +111,11 @@ fn open_or_make(
     if let Some(source) = source::find(path, &args.labels)? {
         return write(&source, args, scratch, stored);
     }
+    ensure!(
+        path.exists() || path.is_absolute() || path.iter().count() != 2,
+        "there is no file or folder `{0}`\nhint: if it is a model on the hub, write `hf://{0}`",
+        path.display()
+    );
     let Args { name, version, .. } = args;
     ensure!(
         *args == Args { name: name.clone(), version: version.clone(), ..Args::default() },
@@ -224,7 +229,9 @@ fn describe(
     if output.is_absent() {
         let why = doubt.unwrap_or_else(|| outputs::NO_SCORES.into());
         ensure!(args.labels.file.is_none(), "{why}");
-        notes.push(format!("it gives no labels, since {why}"));
+        if args.outputs.form != Some(FormFlag::Embedding) {
+            notes.push(format!("it gives no labels, since {why}"));
+        }
     } else {
         let (file, column) = (args.labels.file.as_deref(), args.labels.column.as_deref());
         output.labels = labels::choose(file, column, &config.labels, output.classes)?;

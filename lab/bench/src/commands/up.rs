@@ -207,7 +207,7 @@ fn request_to_try(bundle: &Bundle, source: &Path, deadline_ms: f64) -> Result<St
         return Ok(route.into());
     }
     let source = advice::source::<bare::Args>(source);
-    let remedy = timing.remedy(&manifest.model, &source, "--deadline-ms");
+    let remedy = timing.remedy_for(manifest, &source, "--deadline-ms");
     eprintln!("hint: {}", advice::beside_sharing(&remedy));
     Ok(format!("{route}\\?timeout={}", (timing.enough_ms() * 1e3).clamp(1e6, 6e7)))
 }
@@ -220,7 +220,15 @@ fn photo_to_try() -> PathBuf {
 
 /// The models of an earlier fleet in `dir`, oldest first, and whether it ever had one.
 fn stored_models(dir: &Path) -> Result<(Vec<Model>, bool)> {
-    let store = Address::Folder(dir.join("store")).open()?;
+    let store = Address::Folder(dir.join("store")).open().map_err(|error| {
+        let problem = error.to_string();
+        match problem.split_once("\nhint: pass the `--store`") {
+            Some((problem, _)) => {
+                anyhow::anyhow!("{problem}\nhint: pass a new folder to `--state`")
+            }
+            None => error,
+        }
+    })?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let mut models = runtime.block_on(Model::list(&*store))?;
     models.sort_by_key(|model| model.rank);
