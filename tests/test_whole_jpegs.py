@@ -2,7 +2,6 @@
 
 import re
 import struct
-import re
 import subprocess
 
 import numpy as np
