@@ -102,8 +102,8 @@ pub fn read_column(text: &str, wanted: &str, are_counted: bool) -> Result<Vec<St
     let at = at.with_context(|| format!("it has no column `{wanted}`"))?;
     ensure!(
         are_counted || number.is_none() || columns[at].heading.as_deref().is_some_and(heads_names),
-        "nothing shows whether its first row is a heading or a label; name the column by its \
-         heading, and add one if it has none"
+        "{:?} could be a heading or a label; name the column by its heading, and add one if it has none",
+        columns[at].heading.as_ref().unwrap_or_else(|| &columns[at].cells[0])
     );
     in_order(columns, at, true).map(super::lines::unquoted)
 }
