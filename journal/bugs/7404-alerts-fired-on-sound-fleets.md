@@ -12,6 +12,8 @@
 
 **Test.** `test_a_backfill_is_counted_apart_and_a_model_without_parity_has_no_agreement`, `a_shortage_of_cover_ends_with_the_queries`, and four cases in `alerts_test.yml`.
 
+**Checked** in a real Prometheus with the rules' windows cut to 15 s, on five servers with a parity bundle, a bare classifier, a tagger and an embedding. No rule held with no model, when idle, when half busy, during `tag`, or 20 s after an overload. An overload, a killed server and a killed frontend each raised their own.
+
 **Cost.** `queries_total` and `query_duration_seconds` have twice the series. The counts in `status --json` and on the live page leave background work out.
 
 **Left.** A request that is refused before it has been parsed counts as live, unless its URL says `priority=background`. Reading a backfill's uploads still counts as demand, since the thread that serves live queries does it.

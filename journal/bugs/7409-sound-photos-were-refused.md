@@ -13,6 +13,8 @@
 | A lossless WebP with a simple code that falls or repeats | The code is rewritten as libwebp would write it. | It is valid, and gets Pillow's very pixels. |
 | An arithmetic JPEG that is progressive or has restart markers | We read every decision, and each part must end with its blocks. | That is the check that a Huffman JPEG gets. It replaces decoding three times with other ends, which could judge only one part. |
 
+**Checked** on 120 real photos in four arithmetic forms: all have the plain file's pixels. Of 1,920 damaged copies, we at first answered three with a byte or two left over in a part, so none is now allowed. `djpeg` finds no fault in the coded data of the others that are answered, which are 3%. Of 3,600 lossless WebPs with a flipped bit, the 791 that are answered have Pillow's pixels.
+
 **Test.** The PNGs' and the WebP's in `test_pixels.py`, with `test_no_flipped_bit_hides_the_text_that_turns_a_png`. The matrix 8 in `test_heif_colours.py`. `test_it_may_have_several_parts`, which was an expected failure, and `test_each_of_its_parts_must_end_with_its_blocks`.
 
 **Cost.** None for a file that was answered before. While frontends of 0.6 run, they refuse what newer ones answer. Our iOS files were made by the test, and none came from an app.

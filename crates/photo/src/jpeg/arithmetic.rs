@@ -12,8 +12,6 @@ use crate::{CUT_OFF, PhotoError, damaged};
 
 /// A photo with a blank bottom needs up to 16.
 const MOST_ZEROS: usize = 24;
-/// An encoder closes its data with two bytes at most.
-const MOST_UNREAD: usize = 2;
 /// A likely decision takes almost no bits, so a small file could ask for any number of them.
 const DECISIONS_FOR_A_BYTE: usize = 64;
 const DECISIONS_FOR_A_PIXEL: usize = 8;
@@ -68,7 +66,7 @@ fn check_scan(
         let may_be_zeros = scan.refines() && !has_history;
         if bytes_read > data.len() + MOST_ZEROS && !may_be_zeros {
             return Err(damaged(PART_MISSING));
-        } else if data.len() > bytes_read + MOST_UNREAD {
+        } else if data.len() > bytes_read {
             return Err(damaged(TOO_LONG));
         }
         (start, *allowed) = (end + 2, *allowed - count);
