@@ -1,5 +1,6 @@
 //! Evidence is about machines, however many servers each runs and wherever it stands.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tailcut_core::frontend::{Event, Fences, Ring, ServerId, ServerInfo};
@@ -128,4 +129,23 @@ fn lost_connections_fence_nobody() {
     }
     serve(h, 6100, |_, _| false);
     assert_eq!(serve(h, 100, |_, _| false), right_from(5));
+}
+
+#[test]
+fn a_tie_of_large_machines_ends_when_a_third_joins() {
+    let machines = [["a1"; 12], ["a2"; 12], ["a3"; 12]].concat();
+    let all = Vec::from_iter(machines.iter().copied().enumerate());
+    let (h, is_wrong) = (&mut fleet_on(&machines), |server, _| server < 12);
+    // The store keeps each accusation until its frontend says that it has ended.
+    let mut ever = BTreeSet::new();
+    for _ in 0..300 {
+        let stored = Fences { accused: h.accused.clone(), ..Fences::default() };
+        list(h, &all[..24], stored);
+        serve(h, 10, is_wrong);
+        ever.extend(h.accused.iter().map(|it| it.id));
+    }
+    assert_eq!(ever.len(), h.accused.len(), "some were dropped");
+    list(h, &all, Fences::default());
+    serve(h, 3000, is_wrong);
+    assert!(h.accused.is_empty() && h.contradicted.iter().all(|&it| it < 12));
 }

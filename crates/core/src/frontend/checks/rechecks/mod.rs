@@ -23,7 +23,7 @@ use crate::protocol::{JobId, LinkId, Priority, Recheck, RecheckId, ToServer};
 use crate::{Code, Digest, Fingerprint, Role, Time};
 
 /// Of rechecks under way, and of those that have ended. Beyond this only the store has the oldest.
-const MOST_REMEMBERED: usize = 64;
+const MOST_REMEMBERED: usize = 256;
 
 pub struct Rechecks<C: Code> {
     /// Oldest first.

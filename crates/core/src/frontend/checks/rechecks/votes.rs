@@ -23,7 +23,15 @@ impl<C: Code> Rechecks<C> {
         let bundle = case.code.digest();
         let both = || case.answers.iter().map(|it| Culprit { server: it.0.server, bundle });
         let is_pending = |culprit| self.pending.iter().any(|it| it.culprit() == culprit);
-        if both().any(|it| cx.servers.is_excluded(it)) || both().all(is_pending) {
+        // One input settles a dispute between two machines, however many servers they have.
+        let has_its_machine_disputed = |culprit: Culprit| {
+            let machine = Some(cx.servers.machines().of(culprit.server));
+            self.sides.is_disputed(culprit)
+                && self.pending.iter().any(|it| it.record.bundle == bundle && it.machine == machine)
+        };
+        if both().any(|it| cx.servers.is_excluded(it))
+            || both().all(|it| is_pending(it) || has_its_machine_disputed(it))
+        {
             return;
         }
         case.answers.iter().for_each(|answer| self.dispute(cx, &case, answer, now));
