@@ -1,9 +1,8 @@
 //! Evidence is about machines, however many servers each runs and wherever it stands.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use tailcut_core::frontend::{Event, Fences, Ring, ServerId, ServerInfo};
+use tailcut_core::frontend::{Event, Fences, Ring, ServerId, ServerInfo, Verdict};
 
 use crate::harness::Harness;
 use crate::rechecks::{CPU, ODD, Seen, contradicted, fleet, right_from, serve};
@@ -132,20 +131,13 @@ fn lost_connections_fence_nobody() {
 }
 
 #[test]
-fn a_tie_of_large_machines_ends_when_a_third_joins() {
-    let machines = [["a1"; 12], ["a2"; 12], ["a3"; 12]].concat();
-    let all = Vec::from_iter(machines.iter().copied().enumerate());
-    let (h, is_wrong) = (&mut fleet_on(&machines), |server, _| server < 12);
-    // The store keeps each accusation until its frontend says that it has ended.
-    let mut ever = BTreeSet::new();
-    for _ in 0..300 {
-        let stored = Fences { accused: h.accused.clone(), ..Fences::default() };
-        list(h, &all[..24], stored);
-        serve(h, 10, is_wrong);
-        ever.extend(h.accused.iter().map(|it| it.id));
-    }
-    assert_eq!(ever.len(), h.accused.len(), "some were dropped");
-    list(h, &all, Fences::default());
-    serve(h, 3000, is_wrong);
-    assert!(h.accused.is_empty() && h.contradicted.iter().all(|&it| it < 12));
+fn a_machines_other_servers_do_not_settle_its_tie_while_its_rival_is_away() {
+    let (h, is_wrong) = (&mut fleet_on(&["a1", "a2", "a1", "a1", "a1", "a1"]), |it, _| it != 1);
+    list(h, &[(0, "a1"), (1, "a2")], Fences::default());
+    serve(h, 1000, is_wrong);
+    assert!(!h.accused.is_empty());
+    list(h, &[0, 2, 3, 4, 5].map(|it| (it, "a1")), Fences::default());
+    serve(h, 20_000, is_wrong);
+    assert!(h.accused.iter().all(|it| matches!(it.verdict, Verdict::Disputed { .. })));
+    assert!(h.accused.iter().any(|it| it.culprit.server == ServerId::of("0")));
 }

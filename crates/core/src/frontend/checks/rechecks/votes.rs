@@ -93,7 +93,12 @@ impl<C: Code> Rechecks<C> {
         // A frontend that has taken the dispute over knows only the parties that it can reach.
         let is_within_one = machines.next().is_none_or(|first| machines.all(|it| it == first))
             && !parties().any(|it| servers.fences().between_machines.contains(&it.record.id));
-        !giving().any(|server| self.sides.is_disputed(Culprit { server, bundle }))
+        let is_party = |server| {
+            let machine = servers.machines().listed(server);
+            self.sides.is_disputed(Culprit { server, bundle })
+                || !is_within_one && machine.is_some() && parties().any(|it| it.machine == machine)
+        };
+        !giving().any(is_party)
             || !servers.are_on_one_machine(giving())
             || giving().count() > 1 && is_within_one
     }
