@@ -11,7 +11,7 @@ use super::common::block_on;
 use super::deploy;
 use super::durable::{catch_up, refusal};
 use crate::bundles::{self, BundleStore};
-use crate::records::{Model, Reconciler, Report, Transaction, Version};
+use crate::records::{Contents, Model, Reconciler, Report, Transaction, Version};
 use crate::store::{Store, StoreArgs};
 use crate::withdrawal::{self, Ended};
 
@@ -192,7 +192,8 @@ pub fn find(args: &deploy::Args, bundle: &Bundle) -> Result<Found> {
     let (address, named) = (&args.address(), args.bundle_store()?);
     block_on(async {
         let (store, manifest) = (address.open()?, bundle.manifest());
-        let (models, nodes) = (Model::list(&*store).await?, Report::list(&*store).await?);
+        let models = Vec::from_iter(Contents::read(&*store).await?.models.into_values());
+        let nodes = Report::list(&*store).await?;
         let model = models.iter().find(|it| it.name == manifest.model);
         let version = model.and_then(|it| it.versions.get(&manifest.version));
         let mut stored = None;
