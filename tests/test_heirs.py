@@ -376,3 +376,15 @@ def test_an_old_disk_follows_a_move_that_never_reached_the_old_place(nodes):
     move_from_a_machine_that_lacks_the_old_place(nodes)
     put_disk_back(nodes)
     final_check(versions(nodes) == "1", versions(nodes))
+
+
+def test_sync_finds_the_orders_after_a_move_that_an_old_disk_knows_nothing_of(nodes):
+    stored(nodes, DEMO_BUNDLE)
+    keep_disk(nodes)
+    moved = f"--bundle-store={nodes.folder}/moved"
+    for bundle in [DEMO_BUNDLE, SECOND]:
+        nodes.run("deploy", bundle, moved)
+    shutil.rmtree(nodes.folder / "bundles")
+    put_disk_back(nodes)
+    nodes.run("sync", moved)
+    assert versions(nodes) == "12"

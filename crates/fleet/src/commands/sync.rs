@@ -107,7 +107,15 @@ pub fn run(args: Args) -> Result<()> {
 }
 
 async fn catch_up_or_begin_anew(reconciler: &Reconciler<'_>) -> Result<Reconciled> {
-    let missing = match catch_up(reconciler).await {
+    let ended = catch_up(reconciler).await;
+    if ended.as_ref().is_err_and(LedgerError::is_outage)
+        && let Some(named) = reconciler.location
+        && reconciler.has_ledger_in(named).await?
+    {
+        reconciler.move_to(named).await?;
+        return catch_up(reconciler).await;
+    }
+    let missing = match ended {
         Err(error) if LedgerError::is_missing(&error) => error,
         ended => return ended,
     };
