@@ -388,3 +388,19 @@ def test_sync_finds_the_orders_after_a_move_that_an_old_disk_knows_nothing_of(no
     put_disk_back(nodes)
     nodes.run("sync", moved)
     assert versions(nodes) == "12"
+
+
+def test_a_restore_from_before_a_move_keeps_the_fences_of_the_new_place(nodes):
+    fence_a_machine_and_stop(nodes)
+    key = "/tailcut/suspects/fences"
+    fenced = nodes.etcd.control("get", key, "--print-value-only").stdout.strip()
+    nodes.etcd.control("del", key)
+    nodes.etcd.back_up()
+    nodes.etcd.control("put", key, fenced)
+    nodes.run("deploy", DEMO_BUNDLE, f"--bundle-store={nodes.folder}/moved")
+    # As if the fence had come after the move.
+    for file in nodes.folder.glob("bundles/fences.*"):
+        file.unlink()
+    nodes.environment["TAILCUT_STORE"] = spare_from_the_backup(nodes).removeprefix("--store=")
+    nodes.run("sync", "--restored")
+    assert list(fences(nodes)) == ["bad"]

@@ -58,6 +58,12 @@ async fn reconcile(store: &dyn Store, fleet: &str, patience: Duration) -> Result
     let Some((location, key)) = contents.ledger_location().zip(contents.key.as_ref()) else {
         return Ok(());
     };
+    // A backup names the place that the ledger has left since, and the fences went with that.
+    let mut ledger = Ledger::new(location, fleet, &contents, patience);
+    if contents.may_lack_orders() {
+        let _ = ledger.read(key, &contents).await;
+    }
+    let location = &ledger.location;
     let name = format!("fences.{}.{}", fleet.replace('/', "-"), hex::encode(key.id()));
     let files = SmallFiles::open(location)?;
     loop {
@@ -79,8 +85,7 @@ async fn reconcile(store: &dyn Store, fleet: &str, patience: Duration) -> Result
             return Ok(());
         }
         // A backup that is tried on another etcd names the same file.
-        let mut ledger = Ledger::new(location, fleet, &contents, patience);
-        let recorded = ledger.read(key, &contents).await?;
+        let recorded = ledger.clone().read(key, &contents).await?;
         ledger.check_owner(&recorded, key.id())?;
         ledger.check_not_cloned(store, key.id()).await?;
         let lifts = signer.map(|it| Signed::new(&lifts, &it)).transpose()?.or(old.lifts);
