@@ -360,6 +360,16 @@ mod tests {
         assert!(uses(&[1], &[1]) && uses(&[1, 2], &[2]) && uses(&[1], &[1, 2]));
     }
 
+    /// Our own server, restarted on a folder that was wiped, announces just what another fleet's does.
+    #[test]
+    #[should_panic(expected = "it passes for another fleet's")]
+    fn known_issue_a_cut_off_frontend_uses_a_server_that_restarted_on_a_wiped_folder() {
+        let on_store = |id| Announcement { stores: [[id; 16]].into(), ..at(5, Some(1), 0.0) };
+        let cut_off = Announcement { has_lease: false, ..on_store(1) };
+        let is_used = cut_off.may_use(&on_store(2), Instant::now(), BUNDLE);
+        assert!(is_used, "it passes for another fleet's");
+    }
+
     #[test]
     fn a_withdrawal_binds_a_frontend_that_missed_it_from_the_order_on() {
         let version = |digest: String| Version { digest, ..Version::default() };
