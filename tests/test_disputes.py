@@ -21,6 +21,7 @@ from wrong_servers import (
     expected,
     fences,
     kill,
+    load,
     runs,
     start,
     start_sound,
@@ -231,3 +232,21 @@ def test_unfencing_the_sound_machine_of_a_tie_does_not_clear_the_other(nodes):
     # Votes go on for seconds only if they settle nothing.
     wait_until(lambda: not accused(nodes) or jobs and jobs[-1] - jobs[0] > 6, "several votes")
     assert set(ask(frontend)) == {"unavailable"}
+
+
+def test_a_tie_of_large_machines_floods_no_store_and_ends_when_a_third_joins(nodes):
+    def stored() -> int:
+        return (nodes.folder / "store/suspects/fences").read_text().count('"verdict"')
+
+    for index in range(12):
+        start(nodes, "bad", Meddler(by=99), f"--name=bad-{index}")
+        start(nodes, "sound", None, f"--name=sound-{index}")
+    frontend = nodes.frontend()
+    with load(frontend):
+        wait_until(lambda: accused(nodes), "a tie")
+        # Votes are repeated every 5 s, and each may spread every dispute to more servers.
+        time.sleep(11)
+    assert stored() <= 256
+    for _ in range(4):
+        start(nodes, "third")
+    ask_until(lambda: "sound" not in str(accused(nodes)), "the verdict", frontend)

@@ -8,7 +8,7 @@
 
 **Fix.** No new dispute begins between disputed servers whose machines have one already. A frontend keeps 256.
 
-**Test.** `a_tie_of_large_machines_ends_when_a_third_joins`.
+**Test.** `test_a_tie_of_large_machines_floods_no_store_and_ends_when_a_third_joins`. A test on the core's harness did not show the bug.
 
 **Cost.** Each recheck holds its input, so a frontend may hold four times as much for them.
 
