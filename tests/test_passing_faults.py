@@ -186,3 +186,34 @@ def test_a_query_that_no_longer_fits_in_memory_is_not_repeated_for_ever(nodes, i
     while time.monotonic() < began + 2 * PROMISED_S:
         assert scores(fleet, images[:1])
     assert "out of service" not in server.log.read_text()
+
+
+def test_a_server_that_can_start_no_thread_or_process_keeps_its_workers_and_serves(nodes, images):
+    deploy(nodes, SLOW)
+    flag = nodes.folder / "limit"
+    library = f"""
+        #define _GNU_SOURCE
+        #include <dlfcn.h>
+        #include <errno.h>
+        #include <unistd.h>
+        #define NEXT(name) ((__typeof__(&name))dlsym(RTLD_NEXT, #name))
+        int pthread_create(void *a, void *b, void *c, void *d) {{
+            return access("{flag}", F_OK) ? NEXT(pthread_create)(a, b, c, d) : EAGAIN;
+        }}
+        pid_t fork(void) {{ return access("{flag}", F_OK) ? NEXT(fork)() : (errno = EAGAIN, -1); }}
+    """
+    (server := server_on(nodes, library, "--lanes=2")).ready()
+    fleet = nodes.frontend()
+
+    def checkers() -> list[int]:
+        assert scores(fleet, images[:1])
+        workers = named("worker", server.process.pid)
+        return [it for it in workers if os.sched_getscheduler(it) == os.SCHED_IDLE]
+
+    [checker] = wait_until(checkers, "a check")
+    flag.touch()
+    os.kill(checker, signal.SIGKILL)
+    began = time.monotonic()
+    while time.monotonic() < began + 2 * PROMISED_S:
+        assert scores(fleet, images[:1])
+    assert "out of service" not in server.log.read_text()

@@ -10,12 +10,13 @@
 
 - A loader that is killed while the kernel counts no kill for memory, or that lacks a thread or a descriptor, is the machine's fault, and is tried again every 2 s. A crash must happen twice.
 - Neither that nor want of memory is swallowed by a recording, a probe or the seal, and neither ends a server that reloads its reference.
+- A check that finds no worker takes nothing out of service, and a worker is probed without a thread of its own if none can be had. Under a low `pids.max` both had cost a sound version its queries.
 - A probe's limit is in CPU time, and traces are compared only if they cover the same probes.
 - Loaders compare the cache only for a model whose bits depend on it, and then try 32 times to start on the right kind of core.
 
 A panic of the kernels' planner already fell back to the runtime.
 
-**Test.** `test_a_load_that_meets_a_passing_fault_refuses_nothing` and `test_killed_loaders_do_not_set_two_sound_machines_against_each_other`. All five cases failed before.
+**Test.** `test_a_load_that_meets_a_passing_fault_refuses_nothing` and `test_killed_loaders_do_not_set_two_sound_machines_against_each_other`. All five cases failed before, and so did `test_a_server_that_can_start_no_thread_or_process_keeps_its_workers_and_serves`.
 
 **Cost.** A model that crashes its loader is loaded twice before it is refused. A rollout waits, and does not fail, for as long as someone kills its loaders.
 

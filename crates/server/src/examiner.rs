@@ -23,7 +23,7 @@ use tailcut_wire::Vital;
 use crate::engine::Engine;
 use crate::priority::Priority;
 use crate::probes::{Down, NoRoom, Probe, Wrong};
-use crate::process::{Damaged, LoaderEnded, is_for_memory};
+use crate::process::{Damaged, LoaderEnded, is_for_memory, is_the_machines};
 use crate::reference::Reference;
 use crate::tolerance::Tolerance;
 
@@ -301,6 +301,9 @@ impl Exam {
         };
         if error.is::<LoaderEnded>() {
             return self.replace_loader(&error);
+        } else if is_the_machines(&error) && !(error.is::<Down>() || is_a_fault(&error)) {
+            // The check has found no worker, and those that serve are probed all the same.
+            return;
         }
         self.shared.withdraw_to_judge(&mut self.standing(), &error);
         if !is_a_fault(&error) {

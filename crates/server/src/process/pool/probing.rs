@@ -39,9 +39,11 @@ pub fn run(pool: &Weak<Pool>, requests: &Receiver<Request>) {
         let Some(pool) = pool.upgrade() else { return };
         match request {
             Ok(Request::Probe(worker)) => {
-                let (ours, thread) = (pool.clone(), thread::Builder::new().name("probe".into()));
-                if thread.spawn(move || ours.probe(*worker)).is_err() {
-                    pool.end_probe(None);
+                let (ours, worker) = (pool.clone(), Arc::new(Mutex::new(Some(worker))));
+                let probe = move || worker.lock().unwrap().take().map(|it| ours.probe(*it));
+                // With no thread to be had, a worker that was let go could not be replaced either.
+                if thread::Builder::new().name("probe".into()).spawn(probe.clone()).is_err() {
+                    probe();
                 }
             }
             Ok(Request::Watch) => watch_until = Instant::now() + TERM.end,
