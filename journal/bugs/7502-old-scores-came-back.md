@@ -21,4 +21,4 @@ Numbers from the clock would have mended the first. They fail the second, since 
 
 **Cost.** Terms have about 25 more bytes for each live version, and a server's announcement 85. If no server can read the bundle store just after `record-answers`, the version is refused until one can, even if its scores would have been the same.
 
-**Left.** While a server's fetch hangs, a frontend that has seen no new copy keeps the old scores. Servers of 0.6 name no answers, and are always used.
+**Left.** A fetch that hangs was left to [7104](7104-a-hung-fetch-of-answers-kept-the-old-scores.md). Servers of 0.6 name no answers, and are always used.

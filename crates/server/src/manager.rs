@@ -185,7 +185,7 @@ impl ModelManager {
         });
     }
 
-    fn set_held_back(&self, digest: &str, is_held_back: bool) {
+    fn hold_back(&self, digest: &str, is_held_back: bool) {
         let held = &mut *self.held.lock().unwrap();
         if held.held_back.contains(digest) != is_held_back {
             held.held_back = &held.held_back ^ &[digest.into()].into();
@@ -342,12 +342,9 @@ impl Host for ModelManager {
             it.bundle.digest_hex() == digest && it.bundle.answers_sha256() != answers
         };
         if held.models.extract_if(.., is_outdated).count() > 0 {
+            held.displaced.insert(digest.into());
             self.server.offer(held.offered());
         }
-    }
-
-    fn hold_back(&self, digest: &str) {
-        self.set_held_back(digest, true);
     }
 
     fn expect_trials(&self, of: BTreeSet<String>) {
@@ -393,7 +390,7 @@ impl Host for ModelManager {
                     if self.held.lock().unwrap().offers(bundle) {
                         return;
                     }
-                    self.set_held_back(bundle.digest_hex(), true);
+                    self.hold_back(bundle.digest_hex(), true);
                 }
                 self.offer(model);
             };
@@ -407,7 +404,7 @@ impl Host for ModelManager {
             }
         }
         if !is_proposal {
-            self.set_held_back(bundle.digest_hex(), false);
+            self.hold_back(bundle.digest_hex(), false);
         }
         Ok(())
     }

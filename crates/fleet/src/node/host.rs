@@ -40,9 +40,6 @@ pub trait Host: Send + Sync + 'static {
     /// follows.
     fn load_failed(&self, _digest: &str, _answers: Option<&str>) {}
 
-    /// The copy that it has may give outdated scores, and must not answer until the next [`load`](Self::load).
-    fn hold_back(&self, _digest: &str) {}
-
     /// Whether a fetch and a load that begin now must give way to queries. It may block.
     fn gives_way(&self, is_urgent: bool) -> bool {
         !is_urgent

@@ -257,14 +257,15 @@ impl Loader {
         let context = self.context.clone();
         let gives_way = spawn_blocking(move || context.host.gives_way(urgent)).await?;
         let (is_renewal, fetch) = (opened.is_some(), self.fetch(version, pin, opened, gives_way));
-        let hold_back = || is_renewal.then(|| self.context.host.hold_back(digest));
         let unless_slow = async {
             sleep(LONGEST_RENEWAL_FETCH).await;
-            hold_back();
+            self.context.host.load_failed(digest, version.answers.as_deref());
             pending().await
         };
-        let fetched = tokio::select! { fetched = fetch => fetched, never = unless_slow => never };
-        let bundle = fetched.inspect_err(|_| _ = hold_back())?;
+        let bundle = tokio::select! {
+            fetched = fetch => fetched?,
+            never = unless_slow, if is_renewal => never,
+        };
         let _counted = is_first.then(|| self.context.first_loads.subscribe());
         let (bundle, me) = (Arc::new(bundle), &self.context.session.me);
         match me.platform().filter(|_| bundle.needs_a_precedent()) {
@@ -383,6 +384,13 @@ mod tests {
         }
     }
 
+    struct Listening(watch::Sender<String>);
+    impl Host for Listening {
+        fn load_failed(&self, digest: &str, _: Option<&str>) {
+            self.0.send_replace(digest.into());
+        }
+    }
+
     async fn stored_version(folder: &Path) -> Version {
         let bundle = Bundle::open(concat!(env!("CARGO_MANIFEST_DIR"), "/../../demo/bundles/1"));
         let (bundle, stored_in) = (bundle.unwrap(), folder.to_str().unwrap());
@@ -413,12 +421,6 @@ mod tests {
 
     #[tokio::test]
     async fn the_host_hears_of_a_bundle_that_cannot_be_fetched() {
-        struct Listening(watch::Sender<String>);
-        impl Host for Listening {
-            fn load_failed(&self, digest: &str, _: Option<&str>) {
-                self.0.send_replace(digest.into());
-            }
-        }
         let (lost, folder) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
         let version = stored_version(lost.path()).await;
         drop(lost);
@@ -481,23 +483,21 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn a_loaded_copy_is_held_back_while_its_new_known_answers_cannot_be_fetched() {
-        struct Holding(watch::Sender<bool>);
-        impl Host for Holding {
-            fn hold_back(&self, _: &str) {
-                self.0.send_replace(true);
-            }
-        }
-        let (folder, is_held_back) = (tempfile::tempdir().unwrap(), watch::Sender::default());
+    async fn the_host_hears_of_new_known_answers_whose_fetch_hangs() {
+        let folder = tempfile::tempdir().unwrap();
         let (mut version, (sender, mut attempts)) =
             (stored_version(folder.path()).await, watch::channel(None));
-        let loader = Arc::new(loader(folder.path(), Holding(is_held_back.clone())));
-        for answers in [None, Some("0".repeat(64))] {
-            version.answers = answers;
-            tokio::spawn(loader.clone().load(version.clone(), true, sender.clone()));
-            attempts.changed().await.unwrap();
-            assert_eq!(*is_held_back.borrow(), version.answers.is_some());
-        }
+        let (tell, mut heard) = watch::channel(String::new());
+        let loader = Arc::new(loader(folder.path(), Listening(tell)));
+        tokio::spawn(loader.clone().load(version.clone(), true, sender.clone()));
+        attempts.changed().await.unwrap();
+
+        let pipe = folder.path().join(&version.digest).join("answers-0");
+        assert!(std::process::Command::new("mkfifo").arg(pipe).status().unwrap().success());
+        version.answers = Some("0".into());
+        tokio::spawn(loader.load(version, true, sender));
+        heard.changed().await.unwrap();
+        assert!(!attempts.has_changed().unwrap());
     }
 
     #[tokio::test]
