@@ -63,6 +63,25 @@ def test_a_pil_image_of_a_cameras_size_is_answered(nodes):
         assert client.classify(large).labels[0] == "Ankle boot"
 
 
+@pytest.mark.parametrize("is_blocking", [True, False])
+def test_a_photo_that_cannot_be_read_spoils_no_other_in_its_album(fleet, tmp_path, is_blocking):
+    Image.open(PHOTO).save(png := io.BytesIO(), "PNG")
+    cut, missing = Image.open(io.BytesIO(png.getvalue()[:200])), tmp_path / "missing"
+
+    async def ask(photos):
+        async with AsyncClient(fleet.http, "fashion", deadline=30) as client:
+            return await client.classify(photos)
+
+    with Client(fleet.http, "fashion", deadline=30) as client:
+        classify = client.classify if is_blocking else lambda it: asyncio.run(ask(it))
+        outcomes = classify([cut, PHOTO, missing, Image.new("I;16", (8, 8)), PHOTO])
+        assert [isinstance(it, BadRequest) for it in outcomes] == [True, False, True, True, False]
+        assert "missing" in str(outcomes[2]) and classify([missing, PHOTO])[1].labels
+        for photos in cut, [cut, missing]:
+            with pytest.raises(BadRequest, match="cannot be read"):
+                classify(photos)
+
+
 def test_a_bad_photo_or_parameter_says_why(fleet):
     with Client(fleet.http, "fashion", **SLOW) as client:
         for photo, options, phrase in [

@@ -5,6 +5,7 @@ import math
 import ssl
 from collections.abc import Callable, Sequence
 from contextlib import suppress
+from functools import partial
 from time import monotonic
 from typing import Any, overload
 
@@ -23,7 +24,7 @@ from .messages import (
 )
 from .outcomes import Album, Answer, BadRequest, Classified, Embedded, Failure, Refused, Results
 from .owner import Owner
-from .photos import Photo, Photos, Upload, album, files_of, outcome
+from .photos import Photo, Photos, Upload, album, file_of, files_of, outcome
 from .proxy import Proxy
 from .shrinking import Advice, advice_in
 
@@ -218,8 +219,14 @@ class AsyncClient:
         if not files:
             return []
         if advice or not all(isinstance(file, bytes) for file in files):
-            files = await asyncio.to_thread(files_of, files, advice)
-        read: Callable[[Response, str], object] = album if is_album else outcome
+            files = await asyncio.to_thread(
+                lambda: files_of(files, advice) if is_album else [file_of(files[0], advice)]
+            )
+        read: Callable[[Response, str], object] = partial(album, files) if is_album else outcome
+        unread = [it for it in files if isinstance(it, BadRequest)]
+        if len(unread) == len(files):
+            raise unread[0]
+        files = [it for it in files if not isinstance(it, BadRequest)]
         if models is None:
             path = f"{model_path(self.model, version)}/{route}"
             has_deadline = self._states_deadline(deadline, parameters)

@@ -12,7 +12,7 @@ from weakref import WeakSet
 import numpy as np
 
 from .asynchronous import AsyncClient
-from .outcomes import Album, Answer, Classified, Embedded, Results
+from .outcomes import Album, Answer, BadRequest, Classified, Embedded, Results
 from .owner import FORKED, Owner
 from .photos import Photo, Photos, file_of, files_of
 
@@ -100,7 +100,7 @@ class Client:
         if options.pop("shrink", False):
             version = {"version": options.get("version")}
             advice = self._submit(self._client.advice, options.get("models"), version).result()
-        files: bytes | list[bytes]
+        files: bytes | list[bytes | BadRequest]
         if isinstance(photo, list | tuple):
             files = files_of(photo, advice)
         else:

@@ -7,7 +7,7 @@ import secrets
 import struct
 import threading
 import zlib
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, TypeAlias, Union
@@ -16,7 +16,7 @@ from urllib.parse import urlencode
 import numpy as np
 
 from .connection import Response
-from .messages import digest_of, failure, microseconds_until, post
+from .messages import A, digest_of, failure, microseconds_until, post
 from .outcomes import Album, BadRequest, Classified, Embedded, Failure, Results
 from .shrinking import ORIENTATION, Advice, upright
 
@@ -44,21 +44,41 @@ os.register_at_fork(after_in_child=_renew_locks)
 
 
 def file_of(photo: Photo, advice: Advice | None = None) -> bytes:
-    return files_of([photo], advice)[0]
+    """A path that cannot be read raises its own error."""
+    if isinstance(photo, str | os.PathLike):
+        photo = Path(photo).read_bytes()
+    [file] = files_of([photo], advice)
+    if isinstance(file, BadRequest):
+        raise file
+    return file
 
 
-def files_of(photos: Sequence[Photo], advice: Advice | None) -> list[bytes]:
+def files_of(
+    photos: Sequence[Photo | BadRequest], advice: Advice | None
+) -> list[bytes | BadRequest]:
     """For one request. Images share the room in its body that the files leave, by their pixels."""
-    files = [_file_or_image(it, advice) for it in photos]
+    files = [
+        it if isinstance(it, BadRequest) else _tried(_file_or_image, it, advice) for it in photos
+    ]
     room = USUAL_MOST_BYTES - sum(len(it) for it in files if isinstance(it, bytes))
     room -= FORM_BYTES * (len(files) - 1)
-    pixels = sum(it.width * it.height for it in files if not isinstance(it, bytes))
+    pixels = sum(it.width * it.height for it in files if not isinstance(it, bytes | BadRequest))
 
     def encoded(image: "Image") -> bytes:
         with _lock_of(image):
             return _encoded(image, room * image.width * image.height // max(pixels, 1))
 
-    return [it if isinstance(it, bytes) else encoded(it) for it in files]
+    return [it if isinstance(it, bytes | BadRequest) else _tried(encoded, it) for it in files]
+
+
+def _tried(read: Callable[..., A], *arguments: object) -> A | BadRequest:
+    try:
+        return read(*arguments)
+    except BadRequest as failure:
+        return failure
+    # Pillow's readers raise errors of many kinds.
+    except Exception as error:
+        return BadRequest("bad_input", f"the photo cannot be read: {error}")
 
 
 def _lock_of(image: "Image") -> threading.Lock:
@@ -164,9 +184,14 @@ def outcome(response: Response, frontend: str) -> Classified | Embedded | Result
     return _of_photo(json.loads(response.body), frontend)
 
 
-def album(response: Response, frontend: str) -> Album:
+def album(files: Sequence[bytes | BadRequest], response: Response, frontend: str) -> Album:
+    """Those of the `files` that could not be read were not sent, and keep their places."""
     body = json.loads(response.body)
-    return [_of_photo(photo, frontend) for photo in body.get("photos", [body])]
+    outcomes: Album = [_of_photo(photo, frontend) for photo in body.get("photos", [body])]
+    for place, file in enumerate(files):
+        if isinstance(file, BadRequest):
+            outcomes.insert(place, file)
+    return outcomes
 
 
 def _of_photo(body: dict[str, Any], frontend: str) -> Classified | Embedded | Results | Failure:
