@@ -307,6 +307,19 @@ def test_no_flipped_bit_hides_the_text_that_turns_a_png(tmp_path, chunk):
     assert all(row is None or np.array_equal(row, turned) for row in rows)
 
 
+def test_an_odd_exif_is_no_fault_if_it_has_one_meaning(tmp_path):
+    def turned(segment: bytes):
+        return pixels_of(jpeg_with(segment), np.zeros((64, 64)), tmp_path)
+
+    def overcounted(orientation: int) -> bytes:
+        return exif(orientation)[:14] + b"\0\x09" + exif(orientation)[16:]
+
+    upright, signed_long = turned(exif(1)), 9
+    assert upright is not None and np.array_equal(turned(exif(1, signed_long)), upright)
+    assert np.array_equal(turned(exif(6, signed_long)), turned(exif(6)))
+    assert np.array_equal(turned(overcounted(1)), upright) and turned(overcounted(6)) is None
+
+
 def test_a_grey_png_of_16_bits_has_its_own_shades(tmp_path):
     shades = np.array(picture().convert("L"))
     file = saved("PNG", Image.fromarray(shades.astype(np.uint16) * 257))

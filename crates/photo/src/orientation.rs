@@ -90,6 +90,8 @@ fn from_exif(mut tiff: &[u8]) -> Option<Result<u32, PhotoError>> {
     const ORIENTATION: u16 = 0x112;
     const SHORT: u16 = 3;
     const LONG: u16 = 4;
+    const SIGNED_SHORT: u16 = 8;
+    const SIGNED_LONG: u16 = 9;
     const UPRIGHT: u32 = 1;
 
     while let Some(rest) = tiff.strip_prefix(EXIF) {
@@ -110,11 +112,12 @@ fn from_exif(mut tiff: &[u8]) -> Option<Result<u32, PhotoError>> {
     let entries = table + 2..table + 2 + 12 * usize::from(short(table)?);
     let entry = entries.clone().step_by(12).find(|&at| short(at) == Some(ORIENTATION))?;
     let number = match (short(entry + 2), long(entry + 4)) {
-        _ if entries.end > tiff.len() => None,
-        (Some(SHORT), Some(1)) => short(entry + 8).map(u32::from),
-        (Some(LONG), Some(1)) => long(entry + 8),
+        (Some(SHORT | SIGNED_SHORT), Some(1)) => short(entry + 8).map(u32::from),
+        (Some(LONG | SIGNED_LONG), Some(1)) => long(entry + 8),
         _ => None,
     };
+    // Some programs ignore a table that is cut off, which matters only if it asks for a turn.
+    let number = number.filter(|it| entries.end <= tiff.len() || !(2..=8).contains(it));
     Some(number.ok_or(PhotoError::Unsupported(
         "the photo's EXIF orientation is malformed, and programs disagree on which way is up; \
          turn it upright and save it again",
