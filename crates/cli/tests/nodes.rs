@@ -130,6 +130,8 @@ fn job(id: u64, start_within: Duration) -> Job<Bytes> {
     Job {
         width: 1,
         borrows_at: None,
+        tenant_millilanes: 0,
+        displaces: false,
         id: JobId(id),
         bundle: bundle.digest(),
         role: Role::Model,

@@ -209,6 +209,10 @@ pub struct Job<I> {
     pub input: I,
     /// Stands for whose input it is.
     pub tenant: u64,
+    /// See [`TenantSize::millilanes`]. Before version 8 it is zero.
+    pub tenant_millilanes: u32,
+    /// No server has room for it, so it is to go ahead of much larger tenants' jobs, and stop one if it must.
+    pub displaces: bool,
     pub sent_at: Time,
     /// The job is dropped unless it can start by then.
     pub start_by: Time,
@@ -232,6 +236,10 @@ pub struct Job<I> {
 }
 
 impl<I> Job<I> {
+    pub fn tenant_size(&self) -> TenantSize {
+        TenantSize { tenant: self.tenant, millilanes: self.tenant_millilanes }
+    }
+
     pub fn map_input<J>(self, map: impl FnOnce(I) -> J) -> Job<J> {
         Job {
             id: self.id,
@@ -239,6 +247,8 @@ impl<I> Job<I> {
             role: self.role,
             input: map(self.input),
             tenant: self.tenant,
+            displaces: self.displaces,
+            tenant_millilanes: self.tenant_millilanes,
             sent_at: self.sent_at,
             start_by: self.start_by,
             patience: self.patience,
@@ -359,6 +369,8 @@ pub struct Load {
     pub yielding: Option<[Opening; 2]>,
     /// Set while jobs with time to spare are queued. Servers before version 6 let none be passed.
     pub passing: Option<Passing>,
+    /// Set while no lane is free, from version 8 on.
+    pub largest: Option<Largest>,
     /// `None` if a device, a backend or an injected delay sets the time of its jobs.
     pub cores: Option<Cores>,
     /// Only a server of release 0.5 does. Its frontends reserve lanes until they meet one that does not.
@@ -387,6 +399,37 @@ pub struct Opening {
     pub room: u16,
     /// Whether the server runs one batch at a time, so that later ones wait for all of it.
     pub is_batch: bool,
+}
+
+/// How much of the servers a job's tenant takes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct TenantSize {
+    pub tenant: u64,
+    /// The lanes that its jobs from one frontend have lately held, in thousandths. Zero if that is not known.
+    pub millilanes: u32,
+}
+
+impl TenantSize {
+    /// Whether its jobs give way to the other's at a server. Between tenants of like size, that would
+    /// only throw work away.
+    pub fn dwarfs(self, other: Self) -> bool {
+        self.exceeds(other) && self.millilanes / 2 > other.millilanes
+    }
+
+    /// Whether it is another tenant, and known to be larger.
+    pub fn exceeds(self, other: Self) -> bool {
+        self.tenant != other.tenant && (1..self.millilanes).contains(&other.millilanes)
+    }
+}
+
+/// The largest tenant that has a job at a server, and what one that it [dwarfs](TenantSize::dwarfs) would find there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Largest {
+    pub size: TenantSize,
+    /// Until a lane comes free for the smaller tenant's job.
+    pub wait: Duration,
+    /// How many running jobs would be stopped, for jobs that cannot wait so long.
+    pub stoppable: u8,
 }
 
 /// A job goes ahead of those that have far more time left.

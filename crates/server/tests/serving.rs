@@ -168,6 +168,8 @@ fn job(id: u64, bundle: &Bundle, role: Role) -> Job<Bytes> {
     Job {
         width: 1,
         borrows_at: None,
+        tenant_millilanes: 0,
+        displaces: false,
         id: JobId(id),
         bundle: bundle.digest(),
         role,

@@ -13,8 +13,9 @@ use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes};
 use tailcut_core::protocol::{
-    Class, Cores, Dispute, DropReason, Job, JobId, Keep, Load, Opening, Passing, Priority, RanOn,
-    Recheck, RecheckId, Rumour, Sharing, Tag, ToFrontend, ToServer, Update, Version,
+    Class, Cores, Dispute, DropReason, Job, JobId, Keep, Largest, Load, Opening, Passing, Priority,
+    RanOn, Recheck, RecheckId, Rumour, Sharing, Tag, TenantSize, ToFrontend, ToServer, Update,
+    Version,
 };
 use tailcut_core::{Digest, Fingerprint, Output, Role, SizeId, Time};
 
@@ -64,6 +65,8 @@ const FAILURES: u8 = 61;
 const PING: u8 = 80;
 /// A reserved byte.
 const UNUSED: u8 = 0;
+/// A bit beside the number of a load's openings.
+const HAS_LARGEST: u8 = 128;
 
 impl<I: AsRef<[u8]>> Encode for ToServer<I> {
     fn since(&self) -> Version {
@@ -102,6 +105,8 @@ impl<I: AsRef<[u8]>> Encode for ToServer<I> {
                     out.put_u8(job.width);
                     out.put_u8(job.borrows_at.is_some().into());
                     job.borrows_at.into_iter().for_each(|at| out.put_u64_le(at.as_nanos()));
+                    out.put_u32_le(job.tenant_millilanes);
+                    out.put_u8(job.displaces.into());
                 }
                 out.put_slice(job.input.as_ref());
             }
@@ -198,6 +203,8 @@ impl Decode for ToServer<Bytes> {
                 } else {
                     None
                 },
+                tenant_millilanes: if version >= Version::V8 { rest.try_get_u32_le()? } else { 0 },
+                displaces: version >= Version::V8 && get_flag(rest)?,
                 input: Bytes::copy_from_slice(std::mem::take(rest)),
             }),
             PING => Self::Ping,
@@ -469,11 +476,18 @@ fn put_load(out: &mut Vec<u8>, version: Version, load: &Load, on_cpu: bool) {
     out.put_i8(load.crowding_percent);
     let yielding = load.opening.and(load.yielding).filter(|_| version >= Version::V7);
     let openings = || load.opening.into_iter().chain(yielding.into_iter().flatten());
-    out.put_u8(openings().count() as u8);
+    let largest = load.largest.filter(|_| version >= Version::V8);
+    out.put_u8(openings().count() as u8 | largest.map_or(0, |_| HAS_LARGEST));
     for Opening { wait, room, is_batch } in openings() {
         put_duration(out, wait);
         out.put_u16_le(room);
         out.put_u8(is_batch.into());
+    }
+    if let Some(Largest { size, wait, stoppable }) = largest {
+        out.put_u64_le(size.tenant);
+        out.put_u32_le(size.millilanes);
+        put_duration(out, wait);
+        out.put_u8(stoppable);
     }
 }
 
@@ -493,7 +507,9 @@ fn get_load(version: Version, rest: &mut &[u8]) -> Result<(Load, bool), LinkErro
         passing = Some(Passing { below: get_duration(rest)?, wait: get_duration(rest)? });
     }
     let crowding_percent = rest.try_get_i8()?;
-    let (opening, yielding) = match rest.try_get_u8()? {
+    let openings = rest.try_get_u8()?;
+    let has_largest = version >= Version::V8 && openings & HAS_LARGEST != 0;
+    let (opening, yielding) = match if has_largest { openings - HAS_LARGEST } else { openings } {
         0 => (None, None),
         1 => (Some(get_opening(rest)?), None),
         3 if version >= Version::V7 => {
@@ -509,12 +525,18 @@ fn get_load(version: Version, rest: &mut &[u8]) -> Result<(Load, bool), LinkErro
         opening,
         yielding,
         passing,
+        largest: has_largest.then(|| get_largest(rest)).transpose()?,
         cores,
         takes_reservations,
         holds_ours,
         has_backend,
     };
     Ok((load, bits >= 128))
+}
+
+fn get_largest(rest: &mut &[u8]) -> Result<Largest, LinkError> {
+    let size = TenantSize { tenant: rest.try_get_u64_le()?, millilanes: rest.try_get_u32_le()? };
+    Ok(Largest { size, wait: get_duration(rest)?, stoppable: rest.try_get_u8()? })
 }
 
 fn get_opening(rest: &mut &[u8]) -> Result<Opening, LinkError> {

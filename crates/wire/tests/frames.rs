@@ -7,8 +7,8 @@ use bytes::Bytes;
 use proptest::collection::vec;
 use proptest::prelude::*;
 use tailcut_core::protocol::{
-    Cores, DropReason, Job, JobId, Keep, Load, Opening, Passing, Priority, RanOn, Recheck,
-    RecheckId, Sharing, Tag, ToFrontend, ToServer, Update, Version,
+    Cores, DropReason, Job, JobId, Keep, Largest, Load, Opening, Passing, Priority, RanOn, Recheck,
+    RecheckId, Sharing, Tag, TenantSize, ToFrontend, ToServer, Update, Version,
 };
 use tailcut_core::{Digest, Output, Role, Time};
 use tailcut_wire::{Decode, Encode, Link, LinkError};
@@ -97,6 +97,8 @@ fn request() -> impl Strategy<Value = Request> {
             heartbeat,
             quiet: heartbeat.unwrap_or_default() / 2,
             tenant: 9,
+            displaces: id % 3 == 0,
+            tenant_millilanes: start_by as u32,
             keep: keep.map(|(tag, [until, owner])| Keep {
                 tag,
                 until: Time::from_nanos(until),
@@ -154,6 +156,11 @@ fn reply() -> impl Strategy<Value = Reply> {
                 passing: opening
                     .filter(|it| it.is_batch)
                     .map(|it| Passing { below: it.wait / 2, wait: it.wait / 3 }),
+                largest: opening.filter(|it| it.room % 3 == 0).map(|it| Largest {
+                    size: TenantSize { tenant: others.into(), millilanes: it.room.into() },
+                    wait: it.wait / 7,
+                    stoppable: busy_percent,
+                }),
                 busy_percent,
                 extra_percent,
                 crowding_percent,

@@ -37,6 +37,8 @@ fn megabyte(id: u64) -> Request {
         cpu_only: false,
         width: 1,
         borrows_at: None,
+        tenant_millilanes: 0,
+        displaces: false,
         tenant: 0,
         priority: Default::default(),
         keep: None,

@@ -155,7 +155,8 @@ fn a_job_has_a_width_only_from_version_8() {
     let times = "0100000000000000 0200000000000000 0300000000000000";
     let run =
         |lanes| format!("01 0700000000000000 DIGEST 00 {times} 00 00 00 SEVEN 00 00 {lanes} 0809");
-    let wide: Request = read(Version::V8, &run("03 01 0400000000000000"));
+    let wide: Request = read(Version::V8, &run("03 01 0400000000000000 05000000 01"));
+    assert!(matches!(&wide, Request::Run(job) if job.tenant_millilanes == 5 && job.displaces));
     let mut bytes = Vec::new();
     wide.encode(Version::V7, &mut bytes);
     assert_eq!(bytes, hex(&run("")));

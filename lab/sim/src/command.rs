@@ -157,6 +157,7 @@ impl Assumptions {
             repeat_images: false,
             poison: None,
             canary: None,
+            senders: Vec::new(),
             machines: Machines {
                 row_bytes: bundle.manifest().input.size().values(),
                 file_bytes: self.jpeg_kb.map(|it| 1000 * usize::from(it)),

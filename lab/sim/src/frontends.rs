@@ -77,7 +77,7 @@ impl World<'_> {
             deadline: arrived + timeout,
             tenant: Tenant(tenant.unwrap_or(0) as u64),
             batch: None,
-            priority: Default::default(),
+            priority: self.settings.sender(request.stream).priority,
             exact_only: false,
             min_confidence: 0.0,
             most_rebuilt: self.settings.most_rebuilt,

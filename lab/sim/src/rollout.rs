@@ -32,6 +32,7 @@ impl World<'_> {
         match node {
             Node::Server(index) => {
                 let versions = self.rollouts_past(UNLOAD)..=self.rollouts_past(LOAD);
+                let versions = versions.chain(self.own_models().map(|(version, _)| version));
                 self.tell_server(index, server::Event::Serving(versions.map(digest_of).collect()))
             }
             Node::Frontend(index) => {
@@ -43,7 +44,16 @@ impl World<'_> {
         }
     }
 
+    /// The [streams' own models](crate::Sender::own_model), each with its number, which follows every rollout's.
+    pub fn own_models(&self) -> impl Iterator<Item = (usize, f64)> {
+        let senders = (self.workload.rollouts.len() + 1..).zip(&self.settings.senders);
+        senders.filter_map(|(version, it)| Some((version, it.own_model?)))
+    }
+
     pub fn version_for(&self, frontend: usize, request: &Request) -> usize {
+        if self.settings.sender(request.stream).own_model.is_some() {
+            return self.workload.rollouts.len() + 1 + usize::from(request.stream);
+        }
         let (node, luck) = (&self.frontends[frontend], (request.input % 1024) as f64 / 1024.0);
         let is_new = self.settings.canary.is_none_or(|share| luck < share);
         if is_new { node.version } else { node.old_version }

@@ -9,13 +9,15 @@ use tailcut_workload::{Job, Node, Progress};
 
 use crate::events::{Event, Outcome, Packet};
 use crate::nodes::Running;
-use crate::symbols::Symbol;
+use crate::symbols::{Symbol, digest_of};
 use crate::world::World;
 
 /// A job that the core has given a lane, and what it will come to.
 struct Started {
     lane: usize,
     job: Job,
+    /// How many times as long as the workload's model it takes.
+    slowness: f64,
     result: Outcome,
     /// How long it takes if it has poison in it.
     harm: Option<Duration>,
@@ -66,7 +68,9 @@ impl World<'_> {
                         ending.unwrap_or(Ok(if cpu_only { RanOn::Cpu } else { RanOn::Usual }));
                     let output = ending.map(|_| (bundle, input.infer(bundle, role)));
                     let result = (output, ending.unwrap_or_default());
-                    batch.push(Started { lane, job, result, harm });
+                    let own = self.own_models().find(|it| digest_of(it.0) == bundle);
+                    let slowness = own.map_or(1.0, |it| it.1);
+                    batch.push(Started { lane, job, slowness, result, harm });
                     if !self.workload.service.batches {
                         self.start_together(index, &mut batch);
                     }
@@ -83,7 +87,7 @@ impl World<'_> {
         let (is_measuring, node) = (self.is_measuring(), &mut self.servers[server]);
         let jobs = Vec::from_iter(batch.iter().map(|started| started.job));
         let lanes_in_use = node.lanes.iter().flatten().count() + jobs.len();
-        let slowdown = node.condition.slowdown.unwrap_or(1.0);
+        let slowdown = node.condition.slowdown.unwrap_or(1.0) * batch[0].slowness;
         let time = self.workload.service.time(&jobs, lanes_in_use, slowdown, &mut self.rng);
         let time = batch.iter().find_map(|started| started.harm).unwrap_or(time);
         if is_measuring {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tailcut_core::ParitySize;
 use tailcut_core::frontend::Policy;
-use tailcut_core::protocol::{DropReason, RanOn};
+use tailcut_core::protocol::{DropReason, Priority, RanOn};
 use tailcut_workload::{Client, Job};
 
 /// Everything about a run that its workload leaves open.
@@ -35,9 +35,25 @@ pub struct Settings {
     /// The share of queries that a rollout's new version gets while both are loaded, if not all.
     pub canary: Option<f64>,
     pub machines: Machines,
+    /// For each of the workload's first streams.
+    pub senders: Vec<Sender>,
+}
+
+/// How a stream's queries differ from the usual.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Sender {
+    pub priority: Priority,
+    /// The one frontend that they go to.
+    pub frontend: Option<usize>,
+    /// They are for a model of their own, which takes so many times as long.
+    pub own_model: Option<f64>,
 }
 
 impl Settings {
+    pub(crate) fn sender(&self, stream: u16) -> Sender {
+        self.senders.get(usize::from(stream)).copied().unwrap_or_default()
+    }
+
     /// Has each job take a core for the time that was measured for it.
     pub(crate) fn use_cores(&mut self) {
         self.on_cores = true;

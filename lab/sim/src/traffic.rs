@@ -18,6 +18,7 @@ impl World<'_> {
 
     /// Like a load balancer, this passes over frontends that are dead, silent or not yet ready.
     pub fn send_query(&mut self, home: usize, image: u32, stream: u16) {
+        let home = self.settings.sender(stream).frontend.unwrap_or(home);
         let request = Request {
             home,
             due: self.elapsed(),

@@ -101,7 +101,7 @@ impl<'a> World<'a> {
             ring: Arc::new(
                 Ring::new((0..servers).map(info).collect(), names.collect()).with_zones(zones),
             ),
-            codes: (0..=workload.rollouts.len()).map(code).collect(),
+            codes: (0..=workload.rollouts.len() + settings.senders.len()).map(code).collect(),
             clients: Clients::new(workload),
             frontends: (0..fleet.frontends).map(|_| FrontendNode::default()).collect(),
             servers: (0..servers).map(|_| ServerNode::default()).collect(),

@@ -69,6 +69,7 @@ fn play((k, losses_covered, seed): (usize, usize, u64), inferences: [f64; 2]) ->
         repeat_images: false,
         poison: None,
         canary: Some(rng.random_range(0.1..0.6)),
+        senders: Vec::new(),
         machines: Default::default(),
     };
     let report = simulate(&text.parse().unwrap(), &settings);

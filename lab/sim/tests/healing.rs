@@ -70,6 +70,7 @@ fn scenario(seed: u64, has_fault: bool) -> (String, Settings) {
         repeat_images: false,
         poison: None,
         canary: None,
+        senders: Vec::new(),
         machines: Default::default(),
     };
     settings.machines.row_bytes = 784;

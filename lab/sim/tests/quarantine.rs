@@ -41,6 +41,7 @@ fn settings(policy: Policy) -> Settings {
         repeat_images: false,
         poison: None,
         canary: None,
+        senders: Vec::new(),
         machines: Default::default(),
     }
 }

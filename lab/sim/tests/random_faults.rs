@@ -86,6 +86,7 @@ fn scenario(seed: u64) -> (String, Settings) {
         most_rebuilt: if seed.is_multiple_of(3) { 1.0 } else { 0.05 },
         poison: None,
         canary: None,
+        senders: Vec::new(),
         machines: Default::default(),
         client: Client::Stock,
     };

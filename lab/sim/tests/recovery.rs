@@ -32,6 +32,7 @@ fn a_small_job_that_was_never_timed_is_not_replaced_by_whole_copies_for_long() {
         repeat_images: false,
         poison: None,
         canary: None,
+        senders: Vec::new(),
         machines: Default::default(),
     };
     (0..24).into_par_iter().for_each(|seed| {

@@ -83,6 +83,8 @@ impl<C: Code, T> Context<C, T> {
             patience: CHECK_TIME,
             width: 1,
             borrows_at: None,
+            tenant_millilanes: 0,
+            displaces: false,
             extra: true,
             priority,
             heartbeat: Some(SLOWEST_HEARTBEAT),

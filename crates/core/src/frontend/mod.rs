@@ -14,7 +14,7 @@
 //! | [`quarantine`] | Inputs that crash the model, or that it fails on. |
 //! | [`cpu_only`] | Inputs that may have crashed an outside backend. |
 //! | [`servers`] | Which servers we talk to, how they are, and which one gets a job. |
-//! | [`fairness`] | Puts small tenants first. |
+//! | [`overload`] | Whether many queries are being refused for want of room. |
 //! | [`congestion`] | Whether the network to the servers is full. |
 //! | [`pauses`] | When this frontend was not running. |
 
@@ -25,8 +25,8 @@ mod config;
 mod congestion;
 mod context;
 mod cpu_only;
-mod fairness;
 mod groups;
+mod overload;
 mod pauses;
 mod plan;
 mod quarantine;

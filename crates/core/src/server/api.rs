@@ -62,6 +62,7 @@ pub struct Rechecks {
     pub failed: Vec<(Digest, RecheckId)>,
 }
 
+#[expect(clippy::large_enum_variant, reason = "nearly every action is a message")]
 pub enum Action<I, O> {
     /// Run this, and report it as [`Event::Finished`].
     Start {

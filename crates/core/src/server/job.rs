@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::api::{PeerId, StopId};
 use super::times::Kind;
-use crate::protocol::{JobId, Keep, Priority, Sharing};
+use crate::protocol::{JobId, Keep, Priority, Sharing, TenantSize};
 use crate::{Scaling, Time};
 
 /// A job holds several lanes for at most so many of its usual times.
@@ -19,7 +19,8 @@ pub struct Held {
     pub cpu_only: bool,
     /// Had it started any later, it would not be in time.
     pub last_start: Time,
-    pub tenant: u64,
+    pub size: TenantSize,
+    pub displaces: bool,
     pub priority: Priority,
     /// The lanes that it holds, and the most that it can use.
     pub width: u8,
@@ -39,6 +40,11 @@ impl Held {
 
     pub fn yields(&self) -> bool {
         self.priority.yields()
+    }
+
+    /// Whether a client waits for it, and it yields to no other.
+    pub fn is_query(&self) -> bool {
+        !self.extra && !self.yields()
     }
 
     pub fn demote(&mut self) {

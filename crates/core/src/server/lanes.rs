@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::api::StopId;
 use super::job::{Held, Running, Share, lanes_held};
 use super::times::{Kind, RunTimes};
-use crate::protocol::{Load, Opening, Priority};
+use crate::protocol::{Load, Opening, Priority, TenantSize};
 use crate::{Digest, Role, Scaling, Time};
 
 /// About how far back the usage figures look.
@@ -118,14 +118,31 @@ impl Lanes {
 
     /// The tenant of each running job that has overrun.
     pub fn overrunning(&self) -> impl Iterator<Item = u64> {
-        self.slots.iter().flatten().filter(|it| it.has_overrun).map(|it| it.job.tenant)
+        self.slots.iter().flatten().filter(|it| it.has_overrun).map(|it| it.job.size.tenant)
     }
 
     /// Makes a tenant's running jobs yield.
     pub fn demote(&mut self, tenant: u64, now: Time) {
         let running = self.slots.iter_mut().flatten();
-        running.filter(|it| it.job.tenant == tenant).for_each(|it| it.job.demote());
+        running.filter(|it| it.job.size.tenant == tenant).for_each(|it| it.job.demote());
         self.recount(now);
+    }
+
+    /// A flood's first jobs came before it was large.
+    pub fn note_size(&mut self, size: TenantSize) {
+        for it in self.slots.iter_mut().flatten().filter(|it| it.job.size.tenant == size.tenant) {
+            it.job.size.millilanes = it.job.size.millilanes.max(size.millilanes);
+        }
+    }
+
+    /// Makes the youngest job yield that is redundant, or of a tenant that dwarfs this one. Returns whether there was one.
+    pub fn demote_for(&mut self, smaller: TenantSize, now: Time) -> bool {
+        let gives_way = |it: &Held| !it.yields() && (it.size.dwarfs(smaller) || it.extra);
+        let larger = self.slots.iter_mut().flatten().filter(|it| gives_way(&it.job));
+        let Some(youngest) = larger.max_by_key(|it| it.started) else { return false };
+        youngest.job.demote();
+        self.recount(now);
+        true
     }
 
     /// The yielding job of the lowest priority that has done least, with its lane.

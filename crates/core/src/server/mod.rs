@@ -17,9 +17,9 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 pub use api::{Action, Event, PeerId, Rechecks, StopId};
-use job::Held;
+use job::{Held, Running};
 use lanes::{Lanes, is_same_model};
-use queue::Queued;
+use queue::{Queued, displace_by};
 use reports::{Changes, Heartbeat, Peer};
 use retained::Retained;
 use tenants::{Standing, Tenants, time_to_pay};
@@ -240,7 +240,8 @@ impl<I, O: Clone> Server<I, O> {
         let expiries = self.queue.iter().map(|queued| queued.start_by + Duration::from_nanos(1));
         let others =
             self.yielding_ticks().chain(self.retained.next_sweep()).chain(self.next_loan());
-        heartbeats.chain(expiries).chain(others).min()
+        let displacing = self.queue.front().and_then(|it| it.displaces_at);
+        heartbeats.chain(expiries).chain(displacing).chain(others).min()
     }
 
     /// Whether it holds no job and has nothing left to say.
@@ -283,6 +284,10 @@ impl<I, O: Clone> Server<I, O> {
         if self.tenants.admit(&job, now) {
             self.demote_debtors(now);
         }
+        self.lanes.note_size(job.tenant_size());
+        job.displaces = job.displaces
+            && !job.priority.yields()
+            && self.holds_a_larger_tenant(job.tenant_size());
         // A frontend's checks are few, and must run however busy we are.
         let yields_as = Some(job.priority).filter(|it| it.yields() && !job.extra);
         let standing = self.tenants.standing(job.tenant, &self.lanes, now);
@@ -314,16 +319,17 @@ impl<I, O: Clone> Server<I, O> {
                 now,
             );
         }
-        let place = self.place_for((&job, yields_as), (start_by, last_start), now);
+        let place = (standing != Standing::Refused)
+            .then(|| self.make_place((&job, yields_as), (start_by, last_start), now));
         // Saying no at once leaves the frontend time to ask elsewhere.
-        let Some(place) = place.filter(|_| standing != Standing::Refused) else {
+        let Some(place) = place.flatten() else {
             return self.tell(from, Update::Dropped { job: job.id, why: DropReason::Busy }, now);
         };
         let heartbeat = job.heartbeat.map(|heartbeat| heartbeat.max(SHORTEST_HEARTBEAT));
         let peer = self.peers.iter_mut().find(|peer| peer.id == from).expect("it was just there");
         peer.heartbeat =
             peer.heartbeat.into_iter().chain(heartbeat.map(|it| Heartbeat::within(it, now))).min();
-        let Job { id, extra, cpu_only, priority, width, quiet, tenant, .. } = job;
+        let Job { id, extra, cpu_only, priority, width, quiet, .. } = job;
         let held = Held {
             peer: from,
             id,
@@ -338,7 +344,8 @@ impl<I, O: Clone> Server<I, O> {
             heartbeat,
             quiet,
             keep,
-            tenant,
+            size: job.tenant_size(),
+            displaces: job.displaces,
         };
         // If our estimate was short, the lane is about to open, and elsewhere it would wait afresh.
         let overrun = if job.extra { Duration::ZERO } else { usual / 2 };
@@ -346,7 +353,18 @@ impl<I, O: Clone> Server<I, O> {
         let Job { bundle, role, input, .. } = job;
         // A query waits a little for a lane, sooner than throw work away.
         let stops_others_at = now + ((last_start - now) / 4).min(usual / 3);
+        let is_long = |it: &Running| {
+            it.expected_end == it.started || it.expected_end - it.started > 2 * usual
+        };
+        let may_displace = self.is_on_cores
+            && held.is_query()
+            && self
+                .lanes
+                .iter()
+                .any(|(_, it)| it.job.size.tenant != held.size.tenant && is_long(it));
+        let displaces_at = may_displace.then(|| start_by.min(displace_by(last_start, now)));
         let queued = Queued {
+            displaces_at,
             job: held,
             bundle,
             role,
@@ -390,7 +408,7 @@ impl<I, O: Clone> Server<I, O> {
             self.lanes.demote(tenant, now);
             self.queue
                 .iter_mut()
-                .filter(|it| it.job.tenant == tenant)
+                .filter(|it| it.job.size.tenant == tenant)
                 .for_each(|it| it.job.demote());
             self.queue.make_contiguous().sort_by_key(|it| it.job.priority);
             self.stop_for_queries(now);
@@ -444,7 +462,7 @@ impl<I, O: Clone> Server<I, O> {
             if running.has_overrun && !running.job.yields() {
                 self.wary_until = running.started + time_to_pay(lost, lanes);
             }
-            self.tenants.charge(running.job.tenant, lost, lanes, now);
+            self.tenants.charge(running.job.size.tenant, lost, lanes, now);
             self.demote_debtors(now);
         }
         if running.is_preempted {
@@ -499,6 +517,7 @@ impl<I, O: Clone> Server<I, O> {
             self.reports.note_change(None);
         }
         self.retained.sweep(now);
+        self.displace_if_due(now);
         self.drop_expired(now);
         self.stop_for_queries(now);
         for index in 0..self.peers.len() {

@@ -116,6 +116,7 @@ impl<I, O: Clone> Server<I, O> {
             yielding,
             cores: self.is_on_cores.then_some(Cores { reports_changes, would_stop }),
             passing: self.passing(now),
+            largest: (!opening.wait.is_zero()).then(|| self.largest(now)).flatten(),
             holds_ours,
             has_backend: self.has_backend,
             ..self.lanes.usage(now)

@@ -38,6 +38,8 @@ fn run(id: u64, sent_ms: u64, start_by_ms: u64) -> Event<u64, ()> {
         patience: Duration::MAX,
         width: 1,
         borrows_at: None,
+        tenant_millilanes: 0,
+        displaces: false,
         extra: false,
         priority: Priority::LIVE,
         heartbeat: Some(Duration::from_millis(50)),

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use crate::frontend::congestion::Bytes;
-use crate::protocol::{Job, JobId, Priority};
+use crate::protocol::{Job, JobId, Priority, TenantSize};
 use crate::{Digest, Role, Time};
 
 /// Names an output that a frontend wants. No server hears of it: each job for it has an id of its own.
@@ -26,6 +26,7 @@ pub struct Flight {
     pub extra: bool,
     pub cpu_only: bool,
     pub priority: Priority,
+    pub size: TenantSize,
     /// The lanes that it holds.
     pub width: u8,
     /// For how long it was expected to queue.
@@ -59,6 +60,7 @@ impl Flight {
             extra: job.extra,
             cpu_only: job.cpu_only,
             priority: job.priority,
+            size: job.tenant_size(),
             width: if job.priority.yields() { 1 } else { job.width },
             planned_wait: Duration::ZERO,
             sent_at: job.sent_at,

@@ -8,7 +8,7 @@ use super::lag::{self, Compared};
 use super::link::{Link, State};
 use super::{Flight, Health, ServerInfo, Servers, TaskId};
 use crate::point::ServerId;
-use crate::protocol::{LinkId, Load};
+use crate::protocol::{LinkId, Load, TenantSize};
 use crate::{Digest, Time};
 
 /// A single query may reach every server of a smaller fleet.
@@ -248,6 +248,11 @@ impl Servers {
     pub fn neighbours(&self, bundle: Digest) -> impl Iterator<Item = Digest> {
         let links = self.links.iter().filter(move |link| link.serves(bundle));
         links.flat_map(|link| &link.bundles).copied().filter(move |&it| it != bundle)
+    }
+
+    /// Whether one of the bundle's servers is full with jobs of a tenant that dwarfs this one.
+    pub fn hold_a_larger_tenant(&self, bundle: Digest, size: TenantSize) -> bool {
+        self.healthy(bundle).any(|it| it.wait_if_small(size, Duration::ZERO, Time::ZERO).is_some())
     }
 
     pub fn have_other_frontends(&self) -> bool {

@@ -10,11 +10,11 @@ use smallvec::SmallVec;
 use super::fences::{Culprit, Notices};
 use super::flight::{Flight, TaskId, Watch};
 use super::lag::Lag;
-use super::queue::{Pace, Queue};
+use super::queue::{Pace, Queue, QueueForSmall};
 use super::remote::Remote;
 use crate::numerics::Numerics;
 use crate::point::{ServerId, ServerInfo};
-use crate::protocol::{JobId, LinkId, Load, Passing, Priority, QUEUED_PER_LANE};
+use crate::protocol::{JobId, LinkId, Load, Passing, Priority, QUEUED_PER_LANE, TenantSize};
 use crate::{Digest, Time, WIDEST};
 
 /// A server's report that is older than this means that it has been too quiet to matter.
@@ -94,6 +94,7 @@ pub struct Link {
     queue: Queue,
     /// The same for a patient job and a background job, which also wait for jobs that yield.
     yielding: [Queue; 2],
+    for_small: QueueForSmall,
     /// That of its last job.
     pace: Pace,
     /// What its flights come to. Every event reads this for every link.
@@ -191,6 +192,7 @@ impl Link {
             next_probe: now,
             yielding: Default::default(),
             queue: Queue::default(),
+            for_small: QueueForSmall::default(),
             alarm: None,
         }
     }
@@ -334,7 +336,17 @@ impl Link {
     pub fn launch(&mut self, flight: Flight, pace: Option<Pace>) {
         self.pace = pace.unwrap_or(self.pace);
         let turn = self.pace.turn + self.lag.delay(self.pace.turn);
-        self.count_in_queues((flight.priority, flight.width), turn, flight.sent_at);
+        let (now, starts) = (flight.sent_at, self.queue.opens());
+        self.count_in_queues((flight.priority, flight.width), turn, now);
+        if !flight.priority.yields() && !flight.extra {
+            let opens = if starts > now { starts } else { self.queue.opens() };
+            self.for_small.add(
+                flight.size,
+                (opens, turn / self.lanes.into()),
+                self.is_on_cores(),
+                now,
+            );
+        }
         let (all, yielding) = flight.lanes();
         self.held = (self.held.0 + all, self.held.1 + yielding);
         let (written_off, stalled) = (self.is_suspect(), self.state == State::Silent);
@@ -390,6 +402,8 @@ impl Link {
             let queue = |it| Queue::reported(it, self.lanes, round_trip, now);
             (self.queue, self.yielding) =
                 (queue(opening), load.yielding.unwrap_or([opening; 2]).map(queue));
+            self.for_small = (load.largest)
+                .map_or_else(Default::default, |it| QueueForSmall::reported(it, round_trip, now));
             // These crossed the report on their way.
             for at in 0..self.flights.len() {
                 let Flight { sent_at, priority, width, turn, .. } = self.flights[at];
@@ -639,6 +653,16 @@ impl Link {
         };
         let passing = self.load.passing.or_else(unreported).filter(|_| self.state == State::Up)?;
         (2 * safe_wait < passing.below).then_some(passing.wait)
+    }
+
+    /// How long a job would queue if it went ahead of a much larger tenant's, where it may.
+    pub fn wait_if_small(
+        &self,
+        size: TenantSize,
+        safe_wait: Duration,
+        now: Time,
+    ) -> Option<Duration> {
+        self.for_small.wait(size, safe_wait / 2, now).filter(|_| self.state == State::Up)
     }
 
     /// How long a job that yields would queue.

@@ -5,6 +5,7 @@ mod departures;
 mod exclusion;
 mod fences;
 mod flight;
+mod holdings;
 mod homes;
 mod known;
 mod lag;
@@ -23,6 +24,7 @@ use departures::Departures;
 pub use exclusion::Witness;
 pub use fences::{Accused, Culprit, FailedRecheck, FencedServer, Fences, Verdict};
 pub use flight::{Flight, TaskId, Watch};
+pub use holdings::Holdings;
 pub use known::{Capacity, Usage};
 pub use link::{Disconnect, Health, Place};
 use link::{Link, State};
@@ -69,6 +71,7 @@ pub struct Servers {
     excluded: FxHashSet<Culprit>,
     sought: Vec<ServerId>,
     departures: Departures,
+    pub holdings: Holdings,
     peak_flights: f32,
     /// Whether it is short of servers, and has more to try.
     is_searching: bool,
@@ -144,6 +147,7 @@ impl Servers {
         if !self.ring.homes.is_empty() {
             self.prefer_homes();
         }
+        self.holdings.forget_idle(now);
         self.review_spill(now);
         self.choose_servers(now);
         let pings = self.due_a_ping(now).into_iter().map(LinkAction::Ping);
@@ -188,7 +192,9 @@ impl Servers {
         (link.numerics, link.notices) = Default::default();
         link.remote = link.remote.take().map(|_| Default::default());
         link.failures = link.failures.saturating_add(1);
-        link.lose_flights()
+        let lost = link.lose_flights();
+        lost.iter().for_each(|flight| self.holdings.remove(flight, now));
+        lost
     }
 
     fn link_to(&mut self, server: &ServerInfo, now: Time) -> &mut Link {
@@ -226,6 +232,7 @@ impl Servers {
     }
 
     pub fn launch(&mut self, id: LinkId, flight: Flight, pace: Option<Pace>) {
+        self.holdings.add(&flight);
         let link = self.link_mut(id).expect("a route is used at once");
         link.launch(flight, pace);
         let is_remote = link.remote.is_some();
@@ -245,6 +252,7 @@ impl Servers {
     /// The server has ended the job.
     pub fn land(&mut self, id: LinkId, job: JobId, now: Time) -> Option<Flight> {
         let flight = self.link_mut(id)?.land(job)?;
+        self.holdings.remove(&flight, now);
         // A busy machine pauses often and briefly, which costs nothing and should buy no redundancy.
         let is_lost = flight.stalled && now > flight.expires;
         self.stall_risk += (f32::from(is_lost) - self.stall_risk) / STALL_WINDOW;

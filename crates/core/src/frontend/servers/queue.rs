@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use crate::Time;
-use crate::protocol::{Load, Opening};
+use crate::protocol::{Largest, Load, Opening, TenantSize};
 
 /// How quickly a server's queue moves, and how old our news of it is.
 #[derive(Clone, Copy, Default)]
@@ -80,5 +80,43 @@ impl Queue {
         } else {
             Self { opens, room: room - 1, booked: booked + 1 }
         };
+    }
+}
+
+/// The same for a job whose tenant is much smaller than the [largest](Largest) there.
+#[derive(Clone, Copy, Default)]
+pub struct QueueForSmall {
+    largest: TenantSize,
+    opens: Time,
+    stoppable: u8,
+}
+
+impl QueueForSmall {
+    pub fn reported(largest: Largest, round_trip: Duration, now: Time) -> Self {
+        let Largest { size, wait, stoppable } = largest;
+        Self { largest: size, opens: now + wait.saturating_sub(round_trip), stoppable }
+    }
+
+    /// We have sent a job. Past it, the first lane `opens` then, and later ones at every `gap`.
+    pub fn add(
+        &mut self,
+        size: TenantSize,
+        (opens, gap): (Time, Duration),
+        can_stop: bool,
+        now: Time,
+    ) {
+        if self.largest.dwarfs(size) {
+            (self.opens, self.stoppable) =
+                (self.opens.max(now) + gap, self.stoppable.saturating_sub(1));
+        } else if size.millilanes > self.largest.millilanes {
+            let opens = if self.largest.millilanes > 0 { self.opens } else { opens };
+            *self = Self { largest: size, opens, stoppable: self.stoppable.max(can_stop.into()) };
+        }
+    }
+
+    /// `None` if the tenant is not so small. Sooner than wait for longer than `most`, it has a job stopped.
+    pub fn wait(&self, size: TenantSize, most: Duration, now: Time) -> Option<Duration> {
+        let most = if self.stoppable > 0 { most } else { Duration::MAX };
+        self.largest.dwarfs(size).then(|| (self.opens - now).min(most))
     }
 }

@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use rand::Rng;
 
+use super::flight::Flight;
 use super::link::{Link, Place};
 use super::queue::Reports;
 use crate::frontend::plan::Width;
 use crate::point::ServerId;
-use crate::protocol::{LinkId, Priority};
+use crate::protocol::{LinkId, Priority, TenantSize};
 use crate::{Digest, Time, WASTEFUL_TURNS};
 
 /// Where we have lost track of a server's batches, it is ranked as if this share of one were left.
@@ -24,6 +25,9 @@ const ZONE_TRIES: usize = 4;
 const TURNS_AT_HOME: f32 = 1.5;
 /// In safe waits, that queue is at least the first and at most the second.
 const SAFE_WAITS_AT_HOME: (f32, f32) = (0.5, 1.5);
+
+/// A queue of this many safe waits keeps a job out. To displace others at one doubled their misses (journal 7000).
+const KEPT_OUT_AFTER: f32 = 1.5;
 
 /// What a job needs of a server.
 #[derive(Clone, Copy)]
@@ -43,6 +47,8 @@ pub struct Needs<'a> {
     /// Servers that it may never use.
     pub kept_back: &'a [ServerId],
     pub priority: Priority,
+    /// Its tenant's, if it is to go ahead of much larger ones.
+    pub size: Option<TenantSize>,
     /// If set, it would sooner stay in the backlog than queue for longer than this.
     pub depth: Option<Duration>,
     /// The most that it can lose to a queue, and to a server that is slow or far away.
@@ -70,6 +76,7 @@ impl Needs<'_> {
             tries: 0,
             kept_back: &[],
             priority: Priority::LIVE,
+            size: None,
             depth: None,
             most_delay: Duration::MAX,
             may_leave_zone: false,
@@ -85,9 +92,14 @@ impl Needs<'_> {
         usual.clamp(self.safe_wait.mul_f32(least), self.safe_wait.mul_f32(most))
     }
 
-    fn allow(&self, link: &Link) -> bool {
+    fn wait_if_small(&self, link: &Link, now: Time) -> Option<Duration> {
+        link.wait_if_small(self.size?, self.safe_wait, now)
+    }
+
+    fn allow(&self, link: &Link, now: Time) -> bool {
         link.serves(self.bundle)
-            && (!link.is_full() || link.wait_if_passing(self.safe_wait).is_some())
+            && (!link.is_full()
+                || link.wait_if_passing(self.safe_wait).or(self.wait_if_small(link, now)).is_some())
             && !self.tried.contains(&link.id)
             && !self.kept_back.contains(&link.server_id)
             && !self.apart_from.iter().any(|place| place.server == link.server_id)
@@ -111,8 +123,10 @@ pub struct Route {
     pub wait_if_first: Duration,
     /// Whether the wait is for the next batch, and so no sign that the server is full.
     pub is_batch: bool,
-    /// Whether it goes ahead of patient jobs, which may be all that keeps the server busy.
+    /// Whether it goes ahead of patient jobs or a larger tenant's, which may be all that keeps the server busy.
     pub passes: bool,
+    /// See [`Job::displaces`](crate::protocol::Job::displaces).
+    pub displaces: bool,
     pub is_suspect: bool,
     /// Whether its queue is short enough to join now.
     pub is_open: bool,
@@ -136,6 +150,8 @@ struct Cost {
     leaving: bool,
     /// Its queue is too long to join yet, or it is too slow for the time that the job has left.
     closed: bool,
+    /// It would cost another tenant's job its place.
+    displaces: bool,
     too_full: bool,
     /// Where a job is in danger anyway, only its delay counts.
     rack_mates: usize,
@@ -146,7 +162,7 @@ struct Cost {
 impl Cost {
     /// Whether no other server could be better, but by being a little emptier.
     fn is_flawless(&self) -> bool {
-        !(self.suspect || self.leaving || self.too_full || self.closed)
+        !(self.suspect || self.leaving || self.too_full || self.closed || self.displaces)
             && self.rack_mates == 0
             && self.delay.is_zero()
     }
@@ -167,7 +183,7 @@ pub fn route(
     let mut best_of = |is_remote: bool| {
         let mut rated = (links.clone())
             .filter(|link| link.remote.is_some() == is_remote)
-            .filter(|link| needs.allow(link))
+            .filter(|link| needs.allow(link, now))
             .map(&mut cost);
         let mut best = rated.next()?;
         for (compared, next) in (2..).zip(rated) {
@@ -216,10 +232,20 @@ fn rate(
     let passing = may_pass.then(|| link.wait_if_passing(safe_wait)).flatten();
     let passing = passing.filter(|&wait| known.is_none_or(|it| wait < it));
     let known = passing.or(known);
+    // A larger tenant is displaced only where its jobs would keep this one out.
+    let is_kept_out = |wait: Duration| {
+        wait > depth.unwrap_or(Duration::MAX).min(safe_wait.mul_f32(KEPT_OUT_AFTER))
+    };
+    let may_displace = !priority.yields() && known.is_none_or(is_kept_out);
+    let displacing = may_displace.then(|| needs.wait_if_small(link, now)).flatten();
+    let displacing = displacing.filter(|&wait| known.is_none_or(|it| wait < it));
+    let known = displacing.or(known);
     let lag = unless_blind(link.lag_for(turn) + needs.width.loss(turn, widest));
     let wait = known.unwrap_or_default();
     let lost = (wait + lag).saturating_sub(allowance(link));
-    let has_room = !needs.needs_a_lane || link.flights().len() < link.lanes.into();
+    let is_rival = |it: &&Flight| !needs.size.is_some_and(|own| it.size.dwarfs(own));
+    let has_room =
+        !needs.needs_a_lane || link.flights().iter().filter(is_rival).count() < link.lanes.into();
     let is_open = depth.is_none_or(|depth| wait <= depth && has_room);
     let (too_full, would_stop) = (lost > safe_wait, link.would_stop().is_some());
 
@@ -245,6 +271,7 @@ fn rate(
         leaving: !link.wanted,
         closed: !is_open || !lag.is_zero() && lost > needs.most_delay,
         too_full,
+        displaces: displacing.is_some(),
         rack_mates: needs.apart_from.iter().filter(|it| it.rack == link.rack && !too_full).count(),
         delay,
         load: fullness + handicap + rng.random::<f32>() * link.noise(),
@@ -255,7 +282,8 @@ fn rate(
         wait,
         wait_elsewhere: recent.wait.mul_f32(recent.shared) * link.is_on_cores().into(),
         wait_if_first: Duration::from_nanos((wait.as_nanos() % gap.as_nanos().max(1)) as u64),
-        passes: passing.is_some(),
+        passes: passing.or(displacing).is_some(),
+        displaces: displacing.is_some(),
         is_suspect: link.is_suspect(),
         is_open,
         may_queue: !link.surely_has_a_lane(),

@@ -1,13 +1,13 @@
 //! A job waits here until some server's queue is short, and is then sent ahead of its lane.
 //!
 //! So no lane waits for the network, few jobs are stuck behind a slow or frozen one, and what to run
-//! is chosen when the time left is nearly known. The most urgent goes first.
+//! is chosen when the time left is nearly known. The [smallest](crate::frontend::servers::Holdings) tenant goes first, with its most urgent job.
 
 use std::time::Duration;
 
 use rand::Rng;
 
-use super::task::{BacklogEntry, Precedence, Reason, Setback, Task, WaitingFor};
+use super::task::{BacklogEntry, Precedence, QueueId, Reason, Setback, Task, WaitingFor};
 use super::{MOST_STEPS, Tasks};
 use crate::frontend::api::Refusal;
 use crate::frontend::plan::Schedule;
@@ -24,7 +24,7 @@ impl<C: Code, T> Tasks<C, T> {
     /// The longest queue at a server that the task may join. `None` if it never waits in the backlog:
     /// redundant work is of use only at once, and the policies that are for comparison have no backlog.
     pub(super) fn depth(&self, id: TaskId, why: Reason, now: Time) -> Option<Duration> {
-        let Task { code, role, priority, schedule, head_start, precedence, .. } = &self.table[&id];
+        let Task { code, role, priority, schedule, precedence, .. } = &self.table[&id];
         let budget = &self.cx.versions.get(code.digest())?.budget;
         let lead = schedule.timing.round_trip.max(LEAST_DEPTH);
         let (slack, left) = (schedule.slack.min(MOST_DEPTH), schedule.safe_start - now);
@@ -37,15 +37,8 @@ impl<C: Code, T> Tasks<C, T> {
             // A new frontend must get some jobs through a flood, or it would never time them.
             _ if !schedule.timing.measured && !schedule.is_patient(now) => MOST_DEPTH,
             // One that came with time to spare leaves the queues to others until that has run out.
-            _ if schedule.is_patient(if head_start.is_zero() { schedule.began } else { now }) => {
-                left / 4 * (left <= MOST_DEPTH).into()
-            }
-            // With a head start, it joins queues that a flood at any frontend does not.
-            // Without jitter, the frontend that reckons with a little more slack would take every lane.
-            _ if self.fairness.is_contended(now) || !head_start.is_zero() => {
-                slack.min(slack.mul_f32(0.15 + 0.1 * self.backlog.jitter) + *head_start)
-            }
-            _ if self.is_flooded(code.digest(), now) => slack / 2,
+            _ if schedule.is_patient(schedule.began) => left / 4 * (left <= MOST_DEPTH).into(),
+            _ if self.floods(id, now) => slack / 2,
             // Servers' queues keep all frontends' queries in order, which backlogs cannot. To wait here
             // pays only where we hear of each job that runs long, and one such delays the next by much.
             _ => self.cx.servers.fewest_lanes_in_touch(code.digest()).map_or(MOST_DEPTH, |lanes| {
@@ -65,9 +58,14 @@ impl<C: Code, T> Tasks<C, T> {
     ) -> Result<(), Refusal> {
         let task = self.table.get_mut(&id).expect("it needs a job");
         let (bundle, Schedule { timing, expires, .. }) = (task.code.digest(), task.schedule);
-        let queue = (Some(task.priority).filter(|it| it.yields()), bundle, !task.tried.is_empty());
+        let queue = QueueId {
+            yields_as: Some(task.priority).filter(|it| it.yields()),
+            tenant: task.tenant,
+            bundle,
+            has_tried_servers: !task.tried.is_empty(),
+        };
         let rank = (task.priority, task.due(), id);
-        // One that goes last is refused at once if it would be late though every lane were ours.
+        // One that goes last of its tenant's is refused at once if it would be late though every lane were ours.
         if let Some(ahead) = self.backlog.ahead_of_last(queue, rank)
             && let Some(room) = self.cx.servers.room(bundle, now)
         {
@@ -79,18 +77,18 @@ impl<C: Code, T> Tasks<C, T> {
         self.backlog.wake_at = self.backlog.wake_at.into_iter().chain(wake_at).min();
         task.note_setback(Setback::Queued);
         task.waiting_for = WaitingFor::Lane(BacklogEntry { why, queue, rank });
-        self.backlog.insert(queue, rank);
+        self.backlog.insert(queue, rank, &self.cx.servers.holdings, now);
         Ok(())
     }
 
     /// Returns why the task needed a job, if it was there.
-    pub(super) fn leave_backlog(&mut self, id: TaskId) -> Option<Reason> {
+    pub(super) fn leave_backlog(&mut self, id: TaskId, now: Time) -> Option<Reason> {
         let task = self.table.get_mut(&id)?;
         let WaitingFor::Lane(BacklogEntry { why, queue, rank }) = task.waiting_for else {
             return None;
         };
         task.waiting_for = WaitingFor::Nothing;
-        self.backlog.remove(queue, rank);
+        self.backlog.remove(queue, rank, &self.cx.servers.holdings, now);
         Some(why)
     }
 
@@ -101,7 +99,12 @@ impl<C: Code, T> Tasks<C, T> {
             if self.backlog.is_empty() {
                 return;
             }
-            if !self.backlog.candidates().into_iter().any(|(.., id)| self.try_to_start(id, now)) {
+            if !self
+                .backlog
+                .candidates(&self.cx.servers.holdings, now)
+                .into_iter()
+                .any(|id| self.try_to_start(id, now))
+            {
                 return self.backlog.pass_turn(now);
             }
         }

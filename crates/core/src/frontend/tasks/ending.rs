@@ -77,7 +77,7 @@ impl<C: Code, T> Tasks<C, T> {
     /// Ends a task, and responds to its client.
     pub(super) fn finish(&mut self, id: TaskId, mut outcome: Result<Answer<C>, Miss>, now: Time) {
         self.cancel(id, now);
-        self.leave_backlog(id);
+        self.leave_backlog(id, now);
         self.leave_copies(id);
         self.check_later(id, &outcome, now);
         let has_jobs = self.flights_of(id).next().is_some();
@@ -109,7 +109,7 @@ impl<C: Code, T> Tasks<C, T> {
                 Role::Model,
             ) if task.priority != Priority::BACKGROUND => {
                 version.budget.crowded_out();
-                self.fairness.refuse(task.tenant, &task.schedule, now);
+                self.overload.refuse(&task.schedule, now);
                 version.is_starved = task.is_deferred()
                     && version.had_a_lane_at < task.schedule.began
                     && !self.cx.servers.hold_a_lane_for(task.code.digest());

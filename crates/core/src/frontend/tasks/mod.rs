@@ -43,8 +43,8 @@ use super::api::{Action, Query, Refusal};
 use super::checks::Checks;
 use super::config::Config;
 use super::context::Context;
-use super::fairness::Fairness;
 use super::groups::{Group, Groups};
+use super::overload::Overload;
 use super::pauses::Pauses;
 use super::plan::{Rules, Schedule, Use};
 use super::quarantine::{Limit, MOST_JOBS, Quarantine};
@@ -83,7 +83,7 @@ pub struct Tasks<C: Code, T> {
     arriving: Option<(u64, Time)>,
     timers: Timers,
     pub(super) pauses: Pauses,
-    fairness: Fairness,
+    overload: Overload,
 }
 
 impl<C: Code, T> Tasks<C, T> {
@@ -105,7 +105,7 @@ impl<C: Code, T> Tasks<C, T> {
             arriving: None,
             timers: Timers::default(),
             pauses: Pauses::default(),
-            fairness: Fairness::default(),
+            overload: Overload::default(),
             config,
         }
     }
@@ -159,15 +159,12 @@ impl<C: Code, T> Tasks<C, T> {
             self.arriving = Some((batch, now + BETWEEN_ROWS.min(schedule.slack / 8)));
         }
         let kept_back = query.batch.and_then(|it| self.cx.servers.kept_from(it, code.digest()));
-        let head_start = if query.priority.yields() {
-            Duration::ZERO
-        } else {
-            self.fairness.admit(tenant, &schedule)
-        };
+        if !query.priority.yields() {
+            self.overload.admit(&schedule);
+        }
         let id = self.add(Task {
             kept_back: kept_back.into_iter().collect(),
             tenant,
-            head_start,
             priority: query.priority,
             request: query.batch,
             fingerprint,

@@ -9,7 +9,7 @@ use crate::frontend::plan::{LateChoice, Schedule, Use};
 use crate::frontend::servers::{Needs, Route, TaskId};
 use crate::frontend::versions::Version;
 use crate::protocol::Priority;
-use crate::{Code, Digest, Role, Time};
+use crate::{Code, Role, Time};
 
 /// A task goes to no more servers than this, however many reject it.
 const MOST_TRIES: usize = 10;
@@ -41,6 +41,7 @@ impl<C: Code, T> Tasks<C, T> {
         has_waited: bool,
         now: Time,
     ) -> Result<Option<(Route, Attempt)>, Refusal> {
+        self.stop_deferring_to_a_flood(id, now);
         let depth = self.depth(id, why, now);
         if let Some(at) = self.wait_for_network(id, why, depth.is_some(), now)? {
             return self.join_backlog(id, why, Some(at), now).map(|()| None);
@@ -54,11 +55,14 @@ impl<C: Code, T> Tasks<C, T> {
         }
         let route = route?;
         let attempt = self.best_job(id, &route, now);
-        let Task { role, schedule, priority, rejections, .. } = &self.table[&id];
+        let Task { role, schedule, priority, rejections, tenant, .. } = &self.table[&id];
         if attempt.is_hopeless && (has_waited || !attempt.wait.is_zero()) {
-            // A server that keeps a lane from background work gives it to a job that cannot wait.
+            // A server that keeps a lane from background work gives it to a job that cannot wait. But
+            // such jobs of a flood would keep the queues too long for any other tenant's.
             let may_ask = (*priority, *role, *rejections) == (Priority::BACKGROUND, Role::Model, 0)
-                && !attempt.wait.is_zero();
+                && !attempt.wait.is_zero()
+                && !(self.cx.servers.has_job_to_stop(route.place.link)
+                    && self.cx.servers.holdings.have_background_beside(tenant.0));
             return if may_ask { Ok(Some((route, attempt))) } else { Err(Refusal::Overloaded) };
         }
         let Some(depth) = depth else { return Ok(Some((route, attempt))) };
@@ -107,19 +111,14 @@ impl<C: Code, T> Tasks<C, T> {
         // Its last tries are for a smaller job, which goes first in any queue.
         let must_shrink = may_shrink && task.tries() + TRIES_KEPT >= MOST_TRIES;
         let left = if must_shrink { Duration::ZERO } else { expires - start };
-        let is_overloaded =
-            self.is_flooded(task.code.digest(), now) && !task.had_trouble() && !route.passes;
+        let is_overloaded = self.floods(id, now) && !task.had_trouble() && !route.passes;
         let (role, is_unlikely) = match version.late_choice(left, timing.width.lanes) {
             Some(choice) if task.role == Role::Model => choice.job(smaller, is_overloaded),
             // Parity is no gamble worth a place in a long queue.
             Some(_) => (task.role, true),
             None => (task.role, start >= schedule.last_start),
         };
-        // A tenant with a head start is not the one that floods.
-        let is_shed = is_overloaded
-            && timing.measured
-            && task.head_start.is_zero()
-            && !schedule.is_patient(began);
+        let is_shed = is_overloaded && timing.measured && !schedule.is_patient(began);
         // Even a query that had too little time from the start waits a moment for its chance. And to
         // wait for the batch that is running is no gamble on a queue.
         let patience = match task.role {
@@ -146,13 +145,14 @@ impl<C: Code, T> Tasks<C, T> {
         Attempt { role, schedule: *schedule, wait: route.wait, start_by, is_hopeless }
     }
 
-    /// Whether the bundle's servers have more queries than they can answer, and not only for a moment.
-    /// Patient work saturates servers too, but gets nobody refused.
-    pub(super) fn is_flooded(&self, bundle: Digest, now: Time) -> bool {
-        self.cx.versions.get(bundle).is_some_and(|Version { budget, .. }| {
-            budget.stays_saturated() && self.fairness.is_overloaded(now)
-                || budget.is_saturated() && self.fairness.is_surge(now)
-        })
+    /// Whether its servers have more queries than they can answer, not only for a moment, and its tenant
+    /// is the largest. Patient work saturates servers too, but gets nobody refused.
+    pub(super) fn floods(&self, id: TaskId, now: Time) -> bool {
+        let Task { code, tenant, .. } = &self.table[&id];
+        self.cx.versions.get(code.digest()).is_some_and(|Version { budget, .. }| {
+            budget.stays_saturated() && self.overload.is_overloaded(now)
+                || budget.is_saturated() && self.overload.is_surge(now)
+        }) && self.cx.servers.holdings.is_largest(tenant.0, now)
     }
 
     /// The longest queue that its server is to let the job join.
@@ -168,13 +168,16 @@ impl<C: Code, T> Tasks<C, T> {
         let tries = task.tries() + 1;
         // One that can wait in the backlog must not lengthen a queue for those that cannot.
         let can_wait = schedule.is_patient(began)
-            && task.head_start.is_zero()
+            && !route.displaces
             && task.role == Role::Model
             && self.rules.is_budgeted()
             && timing.measured
             && tries <= MOST_REJECTIONS;
         if priority.yields() || can_wait {
             return wait + 2 * timing.round_trip;
+        }
+        if route.displaces && schedule.is_patient(began) {
+            return wait + schedule.patience().min((schedule.last_start - now) / 4);
         }
         // A queue that is no longer than the others is not worth sending the photo again.
         let wait =
@@ -247,6 +250,11 @@ impl<C: Code, T> Tasks<C, T> {
         apart_from.extend(self.places_of_copies(id));
         // Deferred queries would only stop each other, so they claim no more than background work's.
         let claims_little = task.is_deferred() && !task.had_trouble();
+        // One with time to spare spends half of it before it keeps a larger tenant's queries waiting.
+        let is_pressed = !schedule.is_patient(schedule.began)
+            || !schedule.timing.measured
+            || now >= schedule.began + schedule.safe_wait()
+            || self.overload.is_surge(now);
         let anywhere = Needs {
             bundle,
             turn: schedule.timing.turn,
@@ -265,10 +273,12 @@ impl<C: Code, T> Tasks<C, T> {
             } else {
                 task.priority
             },
+            size: (is_pressed && why != Reason::Hedge && task.role == Role::Model)
+                .then(|| self.size_of(id, now)),
             depth,
             most_delay: ((schedule.expires - schedule.timing.median) - now) / 2,
             may_leave_zone: now >= schedule.began + schedule.safe_wait(),
-            is_flooded: self.is_flooded(bundle, now),
+            is_flooded: self.floods(id, now),
             needs_a_lane: !schedule.timing.measured
                 && (schedule.is_patient(now) || task.priority.yields()),
             blind: self.rules.is_blind,

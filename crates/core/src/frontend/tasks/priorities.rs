@@ -1,21 +1,21 @@
-//! A job's priority at its server. A slow model defers to a quick one, and a flooding tenant to the rest.
+//! A job's priority at its server. A slow model defers to a quick one.
 
 use super::Tasks;
 use super::task::{Precedence, Task};
 use super::timers::Timer;
 use crate::frontend::plan::Schedule;
-use crate::frontend::servers::TaskId;
-use crate::protocol::{LinkId, Priority};
+use crate::frontend::servers::{Route, TaskId};
+use crate::protocol::{Priority, TenantSize};
 use crate::{Code, Time};
 
 /// A query yields on any lane only while it has time for this many of its jobs.
 const JOBS_TO_SPARE: u32 = 3;
-/// A tenant with a shorter head start than this is nearly as large as the largest.
-const FLOODS_BELOW_TURNS: u32 = 2;
 
 impl<C: Code, T> Tasks<C, T> {
     /// Defers a new query, if its job would hold a lane for longer than another model's can wait.
     pub(super) fn defer_if_slow(&mut self, id: TaskId, now: Time) {
+        // A flood leaves no lane idle.
+        let is_beside_a_flood = self.overload.is_surge(now) && self.is_dwarfed(id, now);
         let task = self.table.get_mut(&id).expect("it has just been added");
         let Schedule { timing, slack, expires, .. } = task.schedule;
         let version = self.cx.versions.get_or_add(&task.code);
@@ -34,6 +34,7 @@ impl<C: Code, T> Tasks<C, T> {
         let until =
             expires - JOBS_TO_SPARE * if timing.measured { timing.nearly_all } else { takes };
         let is_deferred = (now < until || slack >= (JOBS_TO_SPARE - 1) * takes)
+            && !is_beside_a_flood
             && version.spares_cores(self.rules)
             && self.cx.versions.would_hold_up_another(
                 (task.code.digest(), takes),
@@ -52,17 +53,35 @@ impl<C: Code, T> Tasks<C, T> {
     }
 
     /// On the last lane, a deferred query yields however little time it has left. Otherwise a few
-    /// that come together would shut the other model out. Other tenants' jobs pass a flood's at servers.
-    pub(super) fn priority_of_job(&self, id: TaskId, link: LinkId, now: Time) -> Priority {
-        let task @ Task { code, priority, head_start, schedule, .. } = &self.table[&id];
-        let yields =
-            task.is_deferred() && self.cx.servers.may_be_the_last_lane(link, code.digest());
-        let floods = task.precedence == Precedence::Normal
-            && *head_start < FLOODS_BELOW_TURNS * schedule.timing.turn
-            && self.fairness.is_contended(now);
-        let lower =
-            Some(Priority(priority.0.saturating_add(1))).filter(|it| floods && !it.yields());
-        if yields { Priority::PATIENT } else { lower.unwrap_or(*priority) }
+    /// that come together would shut the other model out.
+    pub(super) fn priority_of_job(&self, id: TaskId, route: &Route) -> Priority {
+        let task @ Task { code, priority, .. } = &self.table[&id];
+        let yields = task.is_deferred()
+            && self.cx.servers.may_be_the_last_lane(route.place.link, code.digest());
+        if yields { Priority::PATIENT } else { *priority }
+    }
+
+    /// A deferred query that is short of time leaves not even the last lane to a much larger tenant.
+    pub(super) fn stop_deferring_to_a_flood(&mut self, id: TaskId, now: Time) {
+        let task = &self.table[&id];
+        if task.is_deferred() && !task.priority.yields() && self.is_dwarfed(id, now) {
+            self.table.entry(id).and_modify(|it| it.precedence = Precedence::Normal);
+        }
+    }
+
+    fn is_dwarfed(&self, id: TaskId, now: Time) -> bool {
+        self.cx.servers.hold_a_larger_tenant(self.table[&id].code.digest(), self.size_of(id, now))
+    }
+
+    /// The size of its tenant.
+    pub(super) fn size_of(&self, id: TaskId, now: Time) -> TenantSize {
+        let task = &self.table[&id];
+        self.cx.servers.holdings.size(
+            task.tenant.0,
+            task.priority,
+            self.overload.is_surge(now),
+            now,
+        )
     }
 
     /// A deferred query no longer has time to yield.

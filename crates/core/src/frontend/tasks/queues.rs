@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 
 use super::task::{CopyKey, QueueId, Reason};
 use crate::frontend::api::Tenant;
-use crate::frontend::servers::TaskId;
+use crate::frontend::servers::{Holdings, TaskId};
 use crate::protocol::Priority;
 use crate::{Fingerprint, Time};
 
@@ -17,6 +17,8 @@ use crate::{Fingerprint, Time};
 const LOOK_AHEAD: usize = 3;
 /// So many queues are looked at after every event. The others may have servers of their own, and take turns.
 const URGENT_QUEUES: usize = 4;
+/// So are this many whose tenants are smallest.
+const SMALLEST_QUEUES: usize = 2;
 const TURN_EVERY: Duration = Duration::from_micros(500);
 /// An answer shows an input to be harmless for this long, or up to twice that.
 const TRUSTED_FOR: Duration = Duration::from_secs(5);
@@ -24,12 +26,28 @@ const TRUSTED_FOR: Duration = Duration::from_secs(5);
 /// Where a task stands in its queue: by its priority, and then by when it is due.
 pub type Rank = (Priority, Time, TaskId);
 
+/// Which queue goes first: work that yields comes last, and before that the largest tenant.
+type Standing = (Option<Priority>, u32);
+
+fn standing(queue: &QueueId, holdings: &Holdings, now: Time) -> Standing {
+    let size = holdings.size(queue.tenant.0, queue.yields_as.unwrap_or_default(), false, now);
+    (queue.yields_as, size.millilanes)
+}
+
+#[derive(Default)]
+struct Queue {
+    ranks: BTreeSet<Rank>,
+    /// As of its last change.
+    standing: Standing,
+}
+
 #[derive(Default)]
 pub struct Backlog {
     /// Each is removed once it is empty.
-    queues: BTreeMap<QueueId, BTreeSet<Rank>>,
+    queues: BTreeMap<QueueId, Queue>,
     /// The first of each queue.
     heads: BTreeSet<(Rank, QueueId)>,
+    standings: BTreeSet<(Standing, QueueId)>,
     /// The queue that last had its [turn](Self::candidates).
     last_turn: Option<QueueId>,
     /// When some server's queue will be short enough for one of them.
@@ -45,39 +63,54 @@ impl Backlog {
 
     /// How many wait in the queue, if a task of this rank would go behind them all.
     pub fn ahead_of_last(&self, queue: QueueId, rank: Rank) -> Option<usize> {
-        self.queues.get(&queue).filter(|it| it.last() < Some(&rank)).map(BTreeSet::len)
+        let ranks = &self.queues.get(&queue)?.ranks;
+        (ranks.last() < Some(&rank)).then_some(ranks.len())
     }
 
-    pub fn insert(&mut self, queue: QueueId, rank: Rank) {
-        self.change(queue, |it| it.insert(rank));
+    pub fn insert(&mut self, queue: QueueId, rank: Rank, holdings: &Holdings, now: Time) {
+        self.change(queue, |it| it.insert(rank), holdings, now);
     }
 
-    pub fn remove(&mut self, queue: QueueId, rank: Rank) {
-        self.change(queue, |it| it.remove(&rank));
+    pub fn remove(&mut self, queue: QueueId, rank: Rank, holdings: &Holdings, now: Time) {
+        self.change(queue, |it| it.remove(&rank), holdings, now);
     }
 
-    fn change(&mut self, id: QueueId, change: impl FnOnce(&mut BTreeSet<Rank>) -> bool) {
+    fn change(
+        &mut self,
+        id: QueueId,
+        change: impl FnOnce(&mut BTreeSet<Rank>) -> bool,
+        holdings: &Holdings,
+        now: Time,
+    ) {
         let queue = self.queues.entry(id).or_default();
-        if let Some(&head) = queue.first() {
+        if let Some(&head) = queue.ranks.first() {
             self.heads.remove(&(head, id));
+            self.standings.remove(&(queue.standing, id));
         }
-        change(queue);
-        match queue.first() {
-            Some(&head) => _ = self.heads.insert((head, id)),
-            None => _ = self.queues.remove(&id),
-        }
+        change(&mut queue.ranks);
+        let Some(&head) = queue.ranks.first() else {
+            self.queues.remove(&id);
+            return;
+        };
+        queue.standing = standing(&id, holdings, now);
+        self.heads.insert((head, id));
+        self.standings.insert((queue.standing, id));
     }
 
-    /// The first few of the most urgent queues, and of the one whose turn it is, the most urgent first.
-    /// So an event costs as much however many priorities and models wait.
-    pub fn candidates(&self) -> SmallVec<[Rank; 16]> {
+    /// The first few of the most urgent queues, of the smallest tenants', and of the one whose turn it is, in
+    /// the order in which they may go. So an event costs as much however many priorities, models and tenants wait.
+    pub fn candidates(&self, holdings: &Holdings, now: Time) -> SmallVec<[TaskId; 24]> {
         let urgent = self.heads.iter().take(URGENT_QUEUES).map(|it| &it.1);
-        let queues = urgent.chain(self.next_turn()).map(|id| &self.queues[id]);
-        let mut first =
-            SmallVec::from_iter(queues.flat_map(|it| it.iter().take(LOOK_AHEAD).copied()));
+        let smallest = self.standings.iter().take(SMALLEST_QUEUES).map(|it| &it.1);
+        let first_of = |id| {
+            let standing = standing(id, holdings, now);
+            self.queues[id].ranks.iter().take(LOOK_AHEAD).map(move |&rank| (standing, rank))
+        };
+        let queues = urgent.chain(smallest).chain(self.next_turn());
+        let mut first = SmallVec::<[_; 24]>::from_iter(queues.flat_map(first_of));
         first.sort_unstable();
         first.dedup();
-        first
+        first.into_iter().map(|(_, (.., id))| id).collect()
     }
 
     /// `None` while there are too few queues to take turns.

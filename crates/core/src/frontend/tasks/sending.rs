@@ -23,7 +23,7 @@ const HANGS_AFTER: Duration = Duration::from_millis(300);
 impl<C: Code, T> Tasks<C, T> {
     /// Sends one more job for the task, has it wait for a lane, or says why there is none.
     pub(super) fn next_job(&mut self, id: TaskId, why: Reason, now: Time) -> Result<(), Refusal> {
-        let waited_for = self.leave_backlog(id);
+        let waited_for = self.leave_backlog(id, now);
         let why = match waited_for.or_else(|| self.stop_waiting_for_copy(id)) {
             Some(waited_for) if why == Reason::Hedge => waited_for,
             _ => why,
@@ -90,7 +90,7 @@ impl<C: Code, T> Tasks<C, T> {
         let task = &self.table[&id];
         // A job that we have written off still takes up a lane, so its replacement is extra work.
         let extra = task.role.is_parity() || self.flights_of(id).any(|(_, flight)| !flight.extra);
-        let priority = self.priority_of_job(id, route.place.link, now);
+        let priority = self.priority_of_job(id, &route);
         let patience = self.patience(id, (priority, &route), &attempt, now);
         // There is no hurry to give up on one that has time to spare.
         let leeway = patience.max(schedule.patience() * schedule.is_patient(now).into());
@@ -99,12 +99,14 @@ impl<C: Code, T> Tasks<C, T> {
             + 2 * route.gray_lag
             + timing.width.loss(timing.overdue, route.widest);
         // With no idea of the queues, a query is as well off in this one as in any other.
-        let takes_any_queue = self.rules.is_blind || !schedule.timing.measured && !extra;
+        let must_come_back = task.is_deferred() && priority.yields() || route.displaces;
+        let takes_any_queue =
+            self.rules.is_blind || !(schedule.timing.measured || extra || must_come_back);
         let patience = if takes_any_queue { start_by - now } else { patience };
 
         let is_alone = self.healthy_jobs(id) == 0;
         let cpu_only = self.is_cpu_only(id, now);
-        let job = self.cx.fresh_id();
+        let (job, size) = (self.cx.fresh_id(), self.size_of(id, now));
         let task = self.table.get_mut(&id).expect("it was just there");
         task.jobs.retain(|&mut (link, job)| self.cx.servers.flight(link, job).is_some());
         task.jobs.push((route.place.link, job));
@@ -143,6 +145,9 @@ impl<C: Code, T> Tasks<C, T> {
             role,
             input,
             tenant: task.tenant.0,
+            // Or a flood at other frontends could keep it from ever being timed.
+            displaces: route.displaces || takes_any_queue && !self.rules.is_blind,
+            tenant_millilanes: size.millilanes,
             sent_at: now,
             start_by,
             patience,

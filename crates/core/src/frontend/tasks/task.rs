@@ -37,8 +37,6 @@ pub struct Task<C: Code, T> {
     pub schedule: Schedule,
     pub priority: Priority,
     pub precedence: Precedence,
-    /// How much earlier it is due in the backlog: see [`fairness`](crate::frontend::fairness).
-    pub head_start: Duration,
     pub waiting_for: WaitingFor,
     pub retry: Retry,
 
@@ -129,9 +127,15 @@ pub struct CopyKey {
     pub request: Option<u64>,
 }
 
-/// Jobs that can use the same lanes: by their priority if they yield, their bundle, and whether they have
-/// tried some servers already.
-pub type QueueId = (Option<Priority>, Digest, bool);
+/// One tenant's jobs that can use the same lanes.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct QueueId {
+    /// Their priority, if they yield.
+    pub yields_as: Option<Priority>,
+    pub tenant: Tenant,
+    pub bundle: Digest,
+    pub has_tried_servers: bool,
+}
 
 /// A task's place in the backlog.
 #[derive(Clone, Copy)]
@@ -175,7 +179,6 @@ impl<C: Code, T> Task<C, T> {
             plan,
             priority: Priority::LIVE,
             precedence: Precedence::Normal,
-            head_start: Duration::ZERO,
             tenant: Tenant::default(),
             request: None,
             may_rebuild: false,
@@ -230,7 +233,7 @@ impl<C: Code, T> Task<C, T> {
     /// What the backlog is sorted by.
     pub fn due(&self) -> Time {
         let Schedule { began, expires, .. } = self.schedule;
-        (if self.precedence == Precedence::Boosted { began } else { expires }) - self.head_start
+        if self.precedence == Precedence::Boosted { began } else { expires }
     }
 
     /// How many servers have had it, or have rejected it. A task that yields may try for ever.
