@@ -34,7 +34,6 @@ def test_a_tenants_lone_request_for_several_models_is_answered(nodes, tokens):  
     assert all("overloaded" not in (seen := outcomes("ann")) for _ in range(20)), seen
 
 
-@open_bug("it has never seen its servers, so it cannot tell their pause from their end")
 def test_a_frontend_that_starts_while_its_servers_are_paused_holds_a_patient_query(nodes, images):
     nodes.run("deploy", DEMO_BUNDLE)
     (server := nodes.server(lanes=2)).ready()
@@ -48,7 +47,7 @@ def test_a_frontend_that_starts_while_its_servers_are_paused_holds_a_patient_que
         wait_until(lambda: request(fleet, INFER, patient)[0] == 200, "an answer after the pause")
         return response.result()[1].get("reason")
 
-    final_check(all((reason := reason_in_a_pause()) is None for _ in range(4)), reason)
+    assert all((reason := reason_in_a_pause()) is None for _ in range(4)), reason
 
 
 def test_a_compressed_malformed_request_is_told_so_during_a_short_reload(nodes, etcd, images):  # noqa: F811

@@ -10,7 +10,7 @@ use super::servers::{Culprit, Disconnect, FailedRecheck, Ring, ServerInfo};
 use super::status::VersionStatus;
 use crate::collector::Claim;
 use crate::protocol::{LinkId, Priority, ToFrontend, ToServer};
-use crate::{Code, Fingerprint, SizeId, Time};
+use crate::{Code, Digest, Fingerprint, SizeId, Time};
 
 /// Clients that trust each other. Where nobody is told apart, all are the default one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -55,8 +55,8 @@ pub enum Event<C: Code, T> {
     Unreachable(LinkId),
     /// Our right to use the servers has lapsed, as it does in a long pause. It may be renewed by then.
     AwaitingRenewal(Time),
-    /// We have learnt of an order, which may have withdrawn the versions of the queries that wait for that.
-    NewOrder,
+    /// We have learnt of an order, after which the versions that this picks out may no longer answer.
+    Withdrawn(Box<dyn Fn(Digest) -> bool + Send>),
     /// The fleet's membership, at the start and whenever it changes.
     Fleet(Arc<Ring>),
     /// All that the other frontends say in [`Action::Share`], whenever that changes.

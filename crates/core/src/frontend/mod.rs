@@ -104,7 +104,7 @@ impl<C: Code, T> Frontend<C, T> {
             Event::LinkDown(link) => tasks.link_down(link, now),
             Event::Unreachable(link) => tasks.unreachable(link, now),
             Event::AwaitingRenewal(until) => tasks.renewal_due = until,
-            Event::NewOrder => tasks.stop_awaiting_renewal(now),
+            Event::Withdrawn(is_withdrawn) => tasks.withdraw(is_withdrawn, now),
             Event::Fleet(ring) => {
                 collector.follow(ring.addresses(), ring.frontends());
                 tasks.cx.servers.set_ring(ring);

@@ -177,6 +177,9 @@ pub struct Harness {
     pub shows_checks: bool,
     /// The servers that refuse every connection.
     pub dead: Vec<usize>,
+    /// Those that say nothing on a new connection, until they [wake](Self::wake).
+    pub asleep: Vec<usize>,
+    unanswered: BTreeMap<LinkId, usize>,
     pub reloaded: Vec<usize>,
     /// What each server declares.
     pub classes: Vec<Option<Class>>,
@@ -242,6 +245,8 @@ impl Harness {
             disconnected: Vec::new(),
             shows_checks: false,
             dead: Vec::new(),
+            asleep: Vec::new(),
+            unanswered: BTreeMap::new(),
             reloaded: Vec::new(),
             classes: Vec::new(),
             contradicted: Vec::new(),
@@ -377,6 +382,23 @@ impl Harness {
         updates.into_iter().flatten().for_each(|update| self.tell(link, update));
     }
 
+    fn accept(&mut self, link: LinkId, server: usize) {
+        if self.asleep.contains(&server) {
+            self.unanswered.insert(link, server);
+        } else {
+            self.servers.insert(link, server);
+            self.live.insert(link);
+            self.offer(link);
+        }
+    }
+
+    pub fn wake(&mut self) {
+        self.asleep.clear();
+        for (link, server) in std::mem::take(&mut self.unanswered) {
+            self.accept(link, server);
+        }
+    }
+
     fn announce(&mut self, server: usize) {
         self.links_to(server).into_iter().for_each(|link| self.offer(link));
     }
@@ -507,12 +529,11 @@ impl Harness {
                 {
                     self.frontend.handle(Event::LinkDown(link), self.now)
                 }
-                Action::Connect { link, address } => {
-                    self.servers.insert(link, address.parse().unwrap());
-                    self.live.insert(link);
-                    self.offer(link);
+                Action::Connect { link, address } => self.accept(link, address.parse().unwrap()),
+                Action::Disconnect(link, why) => {
+                    self.unanswered.remove(&link);
+                    self.disconnected.push((link, why));
                 }
-                Action::Disconnect(link, why) => self.disconnected.push((link, why)),
                 Action::Send { link, message: ToServer::Run(job) } => {
                     let is_check = job.extra && job.start_by - job.sent_at == CHECK_TIME;
                     let owner = self.frontend.job_status(link, job.id).and_then(|it| {

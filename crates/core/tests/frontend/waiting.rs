@@ -310,7 +310,7 @@ fn a_query_that_awaits_a_renewal_is_not_sent_after_an_order() {
     h.handle(Event::AwaitingRenewal(Time::ZERO + Duration::from_secs(2)));
     h.tell(h.link_to(0), Update::Serving { lanes: LANES, bundles: Vec::new() });
     patient(h, 5, Priority::LIVE);
-    h.handle(Event::NewOrder);
+    h.handle(Event::Withdrawn(Box::new(|_| true)));
     h.offer(h.link_to(0));
     h.run_until(500, &[]);
     assert!(h.sent.is_empty());
@@ -323,17 +323,28 @@ fn late_in_a_pause() -> (Harness, Vec<LinkId>) {
     h.warm_up(30);
     (1..=30).for_each(|input| h.query(input));
     let paused = Vec::from_iter(h.servers.keys().copied());
-    h.dead = vec![0, 1, 2];
+    h.asleep = vec![0, 1, 2];
     h.run_until(h.now_ms() + 4000, &paused);
     (h, paused)
 }
 
+/// The servers wake after so long, and do all that they are asked.
+fn wake_after(h: &mut Harness, ms: u64, paused: &[LinkId]) {
+    h.run_until(h.now_ms() + ms, paused);
+    h.sent.clear();
+    h.wake();
+    h.run_until(h.now_ms() + 200, paused);
+    std::mem::take(&mut h.sent).iter().for_each(|sent| h.complete(sent));
+}
+
 #[test]
-#[should_panic(expected = "it was refused at once")]
-fn known_issue_a_query_with_a_few_seconds_waits_for_servers_whose_links_are_closed() {
-    let (h, _) = &mut late_in_a_pause();
-    h.query_with(50, |it| it.deadline = it.deadline + Duration::from_secs(3));
-    assert!(h.outcome(50).is_none(), "it was refused at once");
+fn a_query_with_a_few_seconds_waits_for_servers_whose_links_are_closed() {
+    for ms in (100..=2700).step_by(200) {
+        let (ref mut h, paused) = late_in_a_pause();
+        h.query_with(50, |it| it.deadline = it.deadline + Duration::from_secs(3));
+        wake_after(h, ms, &paused);
+        assert_eq!(h.outcome(50), Some(&Outcome::Exact(50)), "{ms}");
+    }
 }
 
 #[test]
@@ -342,35 +353,50 @@ fn a_patient_query_that_comes_late_in_a_pause_of_every_server_waits_for_them() {
     h.query(50);
     patient(h, 51, Priority::BACKGROUND);
     assert_eq!(h.outcome(50), Some(&Outcome::Refused(Refusal::Unavailable)));
-    h.run_until(h.now_ms() + 2000, &paused);
-    h.dead.clear();
-    h.run_until(h.now_ms() + 2000, &paused);
-    h.jobs(51).iter().for_each(|sent| h.complete(sent));
+    wake_after(h, 20_000, &paused);
     assert_eq!(h.outcome(51), Some(&Outcome::Exact(51)));
 }
 
 #[test]
-fn a_patient_query_waits_for_unreachable_servers_but_not_for_ever() {
-    let h = &mut Harness::new(Policy::Resend, 2, 2);
-    let links = Vec::from_iter(h.servers.keys().copied());
-    h.dead = vec![0, 1];
-    links.iter().for_each(|&link| h.handle(Event::Unreachable(link)));
-    patient(h, 51, Priority::BACKGROUND);
-    h.run_until(5000, &links);
-    assert_eq!(h.outcome(51), None);
-    links.iter().for_each(|&link| h.handle(Event::Unreachable(link)));
-    h.run_until(9000, &links);
-    assert_eq!(h.outcome(51), Some(&Outcome::Refused(Refusal::Unavailable)));
+fn a_patient_query_waits_for_absent_servers_only_until_they_refuse_connections_or_leave() {
+    for have_left in [false, true] {
+        let h = &mut Harness::new(Policy::Resend, 2, 2);
+        let links = Vec::from_iter(h.servers.keys().copied());
+        h.asleep = vec![0, 1];
+        links.iter().for_each(|&link| h.handle(Event::Unreachable(link)));
+        patient(h, 51, Priority::BACKGROUND);
+        h.run_until(9000, &links);
+        assert_eq!(h.outcome(51), None);
+        if have_left {
+            h.list(&[]);
+        } else {
+            h.dead = vec![0, 1];
+        }
+        h.run_until(10_300, &links);
+        assert_eq!(h.outcome(51), Some(&Outcome::Refused(Refusal::Unavailable)));
+    }
 }
 
 #[test]
-#[should_panic(expected = "it was refused for the order")]
-fn known_issue_it_goes_on_waiting_after_an_order_about_another_model() {
-    let (h, _) = &mut late_in_a_pause();
+fn a_query_goes_on_waiting_for_paused_servers_after_an_order_about_another_model() {
+    let (ref mut h, paused) = late_in_a_pause();
     patient(h, 51, Priority::BACKGROUND);
-    assert_eq!(h.outcome(51), None);
-    h.handle(Event::NewOrder);
-    assert!(h.outcome(51).is_none(), "it was refused for the order");
+    let other = h.versions[1].digest();
+    h.handle(Event::Withdrawn(Box::new(move |it| it == other)));
+    wake_after(h, 500, &paused);
+    assert_eq!(h.outcome(51), Some(&Outcome::Exact(51)));
+}
+
+#[test]
+fn a_query_does_not_wait_for_paused_servers_that_lacked_its_version() {
+    let h = &mut Harness::new(Policy::Resend, 1, 1);
+    h.without_second.insert(0);
+    h.offer(h.link_to(0));
+    h.asleep = vec![0];
+    h.handle(Event::Unreachable(h.link_to(0)));
+    h.versions.swap(0, 1);
+    patient(h, 51, Priority::LIVE);
+    assert_eq!(h.outcome(51), Some(&Outcome::Refused(Refusal::Unavailable)));
 }
 
 /// When a proxy's query with so many seconds is refused, and why, by a frontend that is cut off.
@@ -380,21 +406,17 @@ fn refusal_when_cut_off(seconds: u64) -> (Outcome, u64) {
     let deadline = Time::ZERO + Duration::from_secs(seconds);
     h.query_with(1, |it| (it.claim, it.deadline) = (claim, deadline));
     let links = Vec::from_iter(h.servers.keys().copied());
-    h.dead = vec![0, 1, 2];
+    h.asleep = vec![0, 1, 2];
     links.iter().for_each(|&link| h.handle(Event::Unreachable(link)));
     h.run_until(1000 * seconds, &links);
     h.outcomes.remove(&1).unwrap()
 }
 
 #[test]
-fn a_frontend_that_is_cut_off_gives_a_patient_query_back_to_its_proxy() {
-    assert_eq!(refusal_when_cut_off(20), (Outcome::Refused(Refusal::Overloaded), 8000));
-}
-
-#[test]
-#[should_panic(expected = "it was kept")]
-fn known_issue_so_it_does_if_that_has_only_a_few_seconds() {
-    assert!(refusal_when_cut_off(10).1 < 5000, "it was kept");
+fn a_frontend_that_is_cut_off_gives_a_query_back_to_its_proxy_while_most_of_its_time_is_left() {
+    for (seconds, at_ms) in [(60, 8000), (20, 6700), (10, 3300), (3, 1000)] {
+        assert_eq!(refusal_when_cut_off(seconds), (Outcome::Refused(Refusal::Overloaded), at_ms));
+    }
 }
 
 #[test]

@@ -195,6 +195,10 @@ impl Announcement {
         self.has_lease
     }
 
+    pub fn has_traffic_for(&self, bundle: Digest) -> bool {
+        self.epoch.models.values().any(|it| it.shares.get(&bundle.to_string()) > Some(&0))
+    }
+
     pub fn needs_store(&self) -> bool {
         self.needs_store
     }

@@ -242,7 +242,8 @@ impl Driver {
             self.links.send(link.0, &Notice::Lease(ours.lease()).message());
         }
         if self.offers.is_new_order(&ours) {
-            self.handle(Event::NewOrder, now());
+            let next = ours.clone();
+            self.handle(Event::Withdrawn(Box::new(move |it| !next.has_traffic_for(it))), now());
         }
         self.offers.announce(ours);
         self.review_offers();

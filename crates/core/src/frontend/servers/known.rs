@@ -5,7 +5,7 @@ use std::time::Duration;
 use rustc_hash::FxHashSet;
 
 use super::lag::{self, Compared};
-use super::link::{Link, State};
+use super::link::{Absence, Link, State};
 use super::{Flight, Health, ServerInfo, Servers, TaskId};
 use crate::point::ServerId;
 use crate::protocol::{LinkId, Load, TenantSize};
@@ -49,8 +49,15 @@ impl Servers {
         self.link(id).is_some_and(|link| link.serves(bundle))
     }
 
-    pub fn in_service(&self) -> usize {
-        self.links.iter().filter(|link| link.health() < Health::Out).count()
+    /// Whether no server serves the bundle, and some whose links are down may yet.
+    pub fn may_come_back_with(&self, bundle: Digest) -> bool {
+        self.holding(bundle) == 0 && self.links.iter().any(|it| it.may_come_back_with(bundle))
+    }
+
+    /// Whether none of those servers' machines answers.
+    pub fn are_out_of_reach(&self, bundle: Digest) -> bool {
+        let mut absent = self.links.iter().filter(|it| it.may_come_back_with(bundle));
+        absent.all(|it| it.absence == Absence::Unreachable)
     }
 
     pub fn have_backends(&self, bundle: Digest) -> bool {
@@ -137,6 +144,10 @@ impl Servers {
 
     pub fn owes_a_heartbeat(&self, id: LinkId, now: Time) -> bool {
         self.link(id).is_some_and(|link| link.owes_a_heartbeat(now))
+    }
+
+    pub fn is_up(&self, id: LinkId) -> bool {
+        self.link(id).is_some_and(Link::is_up)
     }
 
     pub fn is_silent(&self, id: LinkId) -> bool {

@@ -63,6 +63,8 @@ pub struct Link {
     pub server_id: ServerId,
     pub numerics: Numerics,
     pub state: State,
+    /// What is known of its server while it is not up.
+    pub absence: Absence,
     /// An unwanted link takes no new jobs, and closes once its last one ends.
     pub wanted: bool,
     /// Our load does not need it. Fewer links have fresher reports, and need fewer heartbeats.
@@ -112,6 +114,17 @@ pub enum State {
     Up,
     /// It has missed a heartbeat. Any message ends that.
     Silent,
+}
+
+/// Why a link is down. A paused server's machine accepts a connection, and a dead server's refuses it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Absence {
+    /// Its server has said nothing, and may be paused.
+    Silent,
+    /// Its machine has acknowledged nothing. We may be the one who is cut off.
+    Unreachable,
+    /// Its server has hung up, refuses connections or talks nonsense.
+    Ended,
 }
 
 /// From best to worst.
@@ -171,6 +184,7 @@ impl Link {
             server,
             rack,
             state: State::Down { retry_at: now },
+            absence: Absence::Silent,
             wanted: true,
             is_spare: false,
             failures: 0,
@@ -207,6 +221,14 @@ impl Link {
 
     pub fn serves(&self, bundle: Digest) -> bool {
         self.is_up() && self.bundles.binary_search(&bundle).is_ok()
+    }
+
+    /// Whether it is down, and nothing has shown that its server has ended or lacks the bundle.
+    pub fn may_come_back_with(&self, bundle: Digest) -> bool {
+        self.wanted
+            && !self.is_up()
+            && self.absence != Absence::Ended
+            && (self.offered.is_empty() || self.bundles.contains(&bundle))
     }
 
     pub fn culprit(&self, bundle: Digest) -> Culprit {

@@ -26,7 +26,7 @@ pub use fences::{Accused, Culprit, FailedRecheck, FencedServer, Fences, Verdict}
 pub use flight::{Flight, TaskId, Watch};
 pub use holdings::Holdings;
 pub use known::{Capacity, Usage};
-pub use link::{Disconnect, Health, Place};
+pub use link::{Absence, Disconnect, Health, Place};
 use link::{Link, State};
 pub use machines::{MachineId, Machines};
 pub use queue::Pace;
@@ -180,11 +180,16 @@ impl Servers {
     }
 
     /// Returns the jobs that were lost with the link.
-    pub fn link_down(&mut self, id: LinkId, now: Time) -> Vec<Flight> {
+    pub fn link_down(&mut self, id: LinkId, absence: Absence, now: Time) -> Vec<Flight> {
         let Some(index) = self.index.remove(&id) else { return Vec::new() };
         let link = &mut self.links[index];
         self.departures.note(link, &[], now);
-        let wait = retry_after(link.failures);
+        // A connection that has had no greeting has taken its time, and a server that wakes must find the next.
+        let has_timed_out = !link.is_up() && absence == Absence::Silent;
+        let wait = if has_timed_out { Duration::ZERO } else { retry_after(link.failures) };
+        if !(has_timed_out && link.absence == Absence::Unreachable) {
+            link.absence = absence;
+        }
         self.last_link += 1;
         link.id = LinkId(self.last_link);
         self.index.insert(link.id, index);

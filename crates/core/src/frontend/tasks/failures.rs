@@ -1,13 +1,13 @@
 //! A job that gives no output: its server rejected it, failed on it, stalled or was lost.
 
+use super::Tasks;
 use super::task::{MOST_REJECTIONS, Reason, Setback, Task};
 use super::timers::Timer;
-use super::{MAY_WAKE_WITHIN, Tasks};
 use crate::backoff::retry_after;
 use crate::frontend::api::{Action, Miss, Refusal};
 use crate::frontend::context::SLOWEST_HEARTBEAT;
 use crate::frontend::plan::Schedule;
-use crate::frontend::servers::{Disconnect, Flight, TaskId};
+use crate::frontend::servers::{Absence, Disconnect, Flight, TaskId};
 use crate::protocol::{DropReason, LinkId};
 use crate::{Code, Role, Time};
 
@@ -189,7 +189,7 @@ impl<C: Code, T> Tasks<C, T> {
     /// Closes a link that is stuck or talks nonsense.
     pub(super) fn cut_off(&mut self, link: LinkId, why: Disconnect, now: Time) {
         self.cx.actions.push_back(Action::Disconnect(link, why));
-        self.lose_jobs(link, why == Disconnect::Stuck, now);
+        self.lose_jobs(link, matches!(why, Disconnect::Stuck | Disconnect::NoGreeting), now);
     }
 
     pub fn link_down(&mut self, link: LinkId, now: Time) {
@@ -200,10 +200,14 @@ impl<C: Code, T> Tasks<C, T> {
     /// their servers, and every policy asks again for as long as they have time.
     fn lose_jobs(&mut self, link: LinkId, might_have_woken: bool, now: Time) {
         // The kernel too gives up on a server that is paused, once its socket is full.
-        if might_have_woken || self.cx.servers.has_stalled(link, 2 * SLOWEST_HEARTBEAT, now) {
+        let is_silent =
+            might_have_woken || self.cx.servers.has_stalled(link, 2 * SLOWEST_HEARTBEAT, now);
+        if is_silent && self.cx.servers.is_up(link) {
             self.force_retries(link);
         }
-        for (step, flight) in self.cx.servers.link_down(link, now).into_iter().enumerate() {
+        let absence = if is_silent { Absence::Silent } else { Absence::Ended };
+        for (step, flight) in self.cx.servers.link_down(link, absence, now).into_iter().enumerate()
+        {
             self.lose_job(&flight, might_have_woken);
             self.gave_no_output(&flight, true, now);
             self.trouble_at_step(step, flight.task, true, now);
@@ -213,11 +217,7 @@ impl<C: Code, T> Tasks<C, T> {
     /// The link could not be opened. As far as we know its jobs never arrived, so they harmed no server.
     pub fn unreachable(&mut self, link: LinkId, now: Time) {
         self.force_retries(link);
-        let had_servers = self.cx.servers.in_service() > 0;
-        let flights = self.cx.servers.link_down(link, now);
-        if had_servers && self.cx.servers.in_service() == 0 {
-            self.renewal_due = now + MAY_WAKE_WITHIN;
-        }
+        let flights = self.cx.servers.link_down(link, Absence::Unreachable, now);
         for (step, flight) in flights.into_iter().enumerate() {
             self.lose_job(&flight, true);
             self.gave_no_output(&flight, false, now);

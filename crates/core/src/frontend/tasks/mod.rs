@@ -56,8 +56,6 @@ use crate::{Code, Role, Time};
 
 /// The rows of one request come closer together than this.
 const BETWEEN_ROWS: Duration = Duration::from_millis(1);
-/// Servers whose links we have closed for their silence stay in the fleet for about this much longer.
-const MAY_WAKE_WITHIN: Duration = Duration::from_secs(8);
 /// No loop over tasks takes more steps in one event. The rest is due at once, in the next tick. So the
 /// driver can see to its clients in between, though hundreds of jobs must move.
 const MOST_STEPS: usize = 16;
@@ -68,8 +66,7 @@ pub struct Tasks<C: Code, T> {
     pub checks: Checks<C>,
     pub quarantine: Quarantine,
     pub stats: Stats,
-    /// When we may have servers again, because our right to them is
-    /// [renewed](super::Event::AwaitingRenewal) or because paused ones wake.
+    /// By when our right to use the servers may be [renewed](super::Event::AwaitingRenewal).
     pub renewal_due: Time,
     rules: Rules,
     last_id: u64,
@@ -178,7 +175,7 @@ impl<C: Code, T> Tasks<C, T> {
 
         match self.next_job(id, Reason::First, now) {
             Ok(()) => self.plan_cover(id, now),
-            Err(_) if self.may_await_renewal(id, now) => self.await_renewal(id, now),
+            Err(_) if self.may_await_servers(id, now) => self.await_servers(id, now),
             Err(refusal) => self.refuse(id, refusal, now),
         }
     }
@@ -298,12 +295,7 @@ impl<C: Code, T> Tasks<C, T> {
                 LinkAction::Open(link, address) => {
                     self.cx.actions.push_back(Action::Connect { link, address })
                 }
-                LinkAction::Close(link, why) => {
-                    self.cut_off(link, why, now);
-                    if why == Disconnect::Stuck && self.cx.servers.in_service() == 0 {
-                        self.renewal_due = now + MAY_WAKE_WITHIN;
-                    }
-                }
+                LinkAction::Close(link, why) => self.cut_off(link, why, now),
                 LinkAction::Ping(link) => self.cx.send(link, ToServer::Ping),
             }
         }

@@ -2,18 +2,20 @@
 
 use std::time::Duration;
 
+use super::Tasks;
 use super::task::{Reason, Task, WaitingFor};
 use super::timers::Timer;
-use super::{MAY_WAKE_WITHIN, Tasks};
 use crate::frontend::api::{Cause, Refusal};
 use crate::frontend::groups::Group;
 use crate::frontend::plan::Schedule;
 use crate::frontend::quarantine::Limit;
 use crate::frontend::servers::{Flight, TaskId};
-use crate::{Code, Time};
+use crate::{Code, Digest, Time};
 
 /// A query that is refused a re-send asks again this often, for as long as it has time.
 const RETRY_EVERY: Duration = Duration::from_millis(100);
+/// A proxy's query waits here for no longer, while no link is open and another frontend might have some.
+const KEPT_FROM_OTHERS: Duration = Duration::from_secs(8);
 
 impl<C: Code, T> Tasks<C, T> {
     /// For a task that has lost a job or its cover. It gets another job, unless something that we
@@ -32,7 +34,7 @@ impl<C: Code, T> Tasks<C, T> {
         // One failure may be the server's fault, so every policy asks again.
         let has_failed = !task.failed_on.is_empty();
         let asks_again =
-            self.rules.resends || has_failed || task.retry.is_forced || task.awaits_renewal();
+            self.rules.resends || has_failed || task.retry.is_forced || task.awaits_servers();
         if !has_hope && asks_again && self.is_needed(id) {
             let why =
                 if has_failed || task.had_trouble() { Reason::Trouble } else { Reason::Rejected };
@@ -90,7 +92,7 @@ impl<C: Code, T> Tasks<C, T> {
                     now,
                 );
             }
-            _ if self.may_await_renewal(id, now) => return self.await_renewal(id, now),
+            _ if self.may_await_servers(id, now) => return self.await_servers(id, now),
             _ if task.retry.is_forced
                 && (servers.holding(bundle) == 0 || servers.silent_share(bundle) == 1.0) =>
             {
@@ -105,30 +107,41 @@ impl<C: Code, T> Tasks<C, T> {
     /// `overloaded` call to another frontend, in the first half of its time. So no server must have reported it.
     fn is_better_off_elsewhere(&self, id: TaskId, now: Time) -> bool {
         let task @ Task { schedule: Schedule { began, expires, .. }, .. } = &self.table[&id];
-        task.retry.is_forced
+        let (servers, bundle, allowed) = (&self.cx.servers, task.code.digest(), *expires - *began);
+        let kept_for = match servers.are_out_of_reach(bundle) {
+            true => KEPT_FROM_OTHERS.min(allowed / 3),
+            false => KEPT_FROM_OTHERS,
+        };
+        (task.retry.is_forced || task.awaits_servers())
             && task.is_from_a_proxy()
             && self.limit_of(id, now) < Limit::OneServer
-            && self.cx.servers.have_other_frontends()
-            && self.cx.servers.holding(task.code.digest()) == 0
-            && (MAY_WAKE_WITHIN..(*expires - *began) / 2).contains(&(now - *began))
+            && servers.have_other_frontends()
+            && servers.may_come_back_with(bundle)
+            && (kept_for..allowed / 2).contains(&(now - *began))
     }
 
-    /// Whether it has no server, and its client would still have time to go elsewhere after the wait.
-    pub(super) fn may_await_renewal(&self, id: TaskId, now: Time) -> bool {
+    /// Whether it has no server, and may have one in time. One with little time is refused at once, so
+    /// that its client can go elsewhere.
+    pub(super) fn may_await_servers(&self, id: TaskId, now: Time) -> bool {
         let Task { code, schedule, .. } = &self.table[&id];
-        now < self.renewal_due
-            && self.renewal_due < schedule.safe_start
-            && self.cx.servers.holding(code.digest()) == 0
+        let (servers, bundle) = (&self.cx.servers, code.digest());
+        let may_be_renewed = now < self.renewal_due && self.renewal_due < schedule.safe_start;
+        let has_time = schedule.is_patient(schedule.began) && now < schedule.last_start;
+        may_be_renewed && servers.holding(bundle) == 0
+            || has_time && servers.may_come_back_with(bundle)
     }
 
-    pub(super) fn await_renewal(&mut self, id: TaskId, now: Time) {
-        self.table.entry(id).and_modify(|it| it.waiting_for = WaitingFor::Renewal);
+    pub(super) fn await_servers(&mut self, id: TaskId, now: Time) {
+        self.table.entry(id).and_modify(|it| it.waiting_for = WaitingFor::Servers);
         self.retry_later(id, now);
     }
 
-    pub fn stop_awaiting_renewal(&mut self, now: Time) {
-        self.renewal_due = now;
-        let waiting = self.table.iter().filter(|(_, task)| task.awaits_renewal());
+    /// Refuses the queries that wait for servers, if their version has been withdrawn.
+    pub fn withdraw(&mut self, is_withdrawn: impl Fn(Digest) -> bool, now: Time) {
+        let waiting = self
+            .table
+            .iter()
+            .filter(|(_, it)| it.awaits_servers() && is_withdrawn(it.code.digest()));
         for id in Vec::from_iter(waiting.map(|(&id, _)| id)) {
             self.refuse(id, Refusal::Unavailable, now);
         }

@@ -102,8 +102,8 @@ pub enum WaitingFor {
     Nothing,
     /// It is in the [backlog](super::backlog).
     Lane(BacklogEntry),
-    /// The renewal of our right to use the servers. Until that is due, every policy asks again.
-    Renewal,
+    /// Servers that may wake, or the renewal of our right to use them. Meanwhile every policy asks again.
+    Servers,
 }
 
 /// Why a task needs a job.
@@ -249,8 +249,8 @@ impl<C: Code, T> Task<C, T> {
         matches!(self.waiting_for, WaitingFor::Lane(_))
     }
 
-    pub fn awaits_renewal(&self) -> bool {
-        matches!(self.waiting_for, WaitingFor::Renewal)
+    pub fn awaits_servers(&self) -> bool {
+        matches!(self.waiting_for, WaitingFor::Servers)
     }
 
     pub fn group(&self) -> Option<GroupId> {
