@@ -161,8 +161,8 @@ impl Lanes {
         now: Time,
     ) -> Option<usize> {
         let is_ending = |it: &Running| {
-            let is_late =
-                it.has_overrun || now - it.expected_end > (it.expected_end - it.started) / 2;
+            let is_late = it.has_overrun
+                || now - it.expected_end > (it.expected_end.max(by) - it.started) / 2;
             it.is_preempted || now < by && it.expected_end <= by && !is_late
         };
         let taken = lanes_held(self.iter().filter(|it| !is_ending(it.1)).map(|it| &it.1.job));

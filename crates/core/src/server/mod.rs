@@ -32,6 +32,8 @@ use crate::{Digest, Role, Time, WIDEST};
 
 /// Even with a lane free, the driver needs a moment to start a job.
 const LEAST_PATIENCE: Duration = Duration::from_millis(1);
+/// A query waits for this part of the length of the job that it would stop.
+const WAITS_ONE_PART_IN: u32 = 8;
 /// No peer can ask for heartbeats faster than this.
 const SHORTEST_HEARTBEAT: Duration = Duration::from_micros(500);
 
@@ -352,7 +354,10 @@ impl<I, O: Clone> Server<I, O> {
         let start_by = last_start.min(start_by + overrun);
         let Job { bundle, role, input, .. } = job;
         // A query waits a little for a lane, sooner than throw work away.
-        let stops_others_at = now + ((last_start - now) / 4).min(usual / 3);
+        let at_stake =
+            self.lanes.iter().filter(|it| it.1.job.yields()).map(|it| self.lanes.usual(it.1.kind));
+        let worth = (usual / 3).max(at_stake.min().unwrap_or_default() / WAITS_ONE_PART_IN);
+        let stops_others_at = now + ((last_start - now) / 4).min(worth);
         let is_long = |it: &Running| {
             it.expected_end == it.started || it.expected_end - it.started > 2 * usual
         };

@@ -89,7 +89,12 @@ impl<I, O: Clone> Server<I, O> {
             let waiting = (self.queue.iter())
                 .filter(|it| !it.job.priority.yields_to(claim) && self.may_start(it, now));
             let by = waiting.clone().map(|it| it.stops_others_at).min().unwrap_or(now);
-            let wanted = lanes_held(waiting.map(|it| &it.job));
+            // Jobs that can all run in turn by then need only one place among the lanes.
+            let work: Duration = waiting.clone().map(|it| self.lanes.usual_on(it.booking())).sum();
+            let wanted = match !work.is_zero() && now + work < by {
+                true => waiting.map(|it| usize::from(it.job.width)).max().unwrap_or(0),
+                false => lanes_held(waiting.map(|it| &it.job)),
+            };
             while let Some(lane) = self.lanes.preempt(wanted, claim, by, now) {
                 self.outbox.push_back(Action::Stop { lane });
             }
