@@ -79,6 +79,8 @@ struct Record {
     until: Time,
     /// Whether that report was of our own job.
     is_ours: bool,
+    /// Whether a CPU has answered it since, in a backend's place.
+    ran_on_a_cpu: bool,
 }
 
 impl Record {
@@ -139,7 +141,8 @@ impl Quarantine {
     /// How many jobs it may have. Unless it `was_answered` lately, what crashed the
     /// parity model is expected to crash the model too.
     pub fn jobs_allowed(&self, input: Fingerprint, was_answered: bool) -> usize {
-        let is_excused = was_answered && !self.crashed.contains_key(&input);
+        let was_chance = |it: &Record| it.ran_on_a_cpu && self.crashes(input) < MOST_CRASHES;
+        let is_excused = self.crashed.get(&input).map_or(was_answered, was_chance);
         if is_excused || self.crashes(input) == 0 { MOST_JOBS } else { 1 }
     }
 
@@ -188,6 +191,7 @@ impl Quarantine {
             own: record.own.saturating_add(count),
             until: now + (QUARANTINE - (now - sent_at).min(MOST_SERVED)),
             is_ours: true,
+            ran_on_a_cpu: false,
         };
         self.answered.remove(&input);
         self.has_news = true;
@@ -199,6 +203,12 @@ impl Quarantine {
             self.has_news |= self.answered.insert(input);
         }
         self.failed.remove(input);
+    }
+
+    /// A CPU has answered it in a backend's place. That makes one crash chance, but clears none, since a
+    /// server of release 0.5 reports its backend's crashes as its own.
+    pub fn note_cpu_answer(&mut self, input: Fingerprint) {
+        self.crashed.entry(input).and_modify(|it| it.ran_on_a_cpu = true);
     }
 
     /// Replaces what the other frontends have shared. Each adds its own reports to the most that it

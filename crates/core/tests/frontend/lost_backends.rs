@@ -443,3 +443,29 @@ fn servers_that_take_their_own_pause_for_a_timeout_get_no_input_refused() {
     play(h, 300, Harness::complete);
     assert!((0..3).all(|it| h.outcome(it) == ANSWERED), "{:?}", h.outcomes);
 }
+
+#[test]
+fn an_input_that_crashed_one_worker_has_a_second_server_again_once_a_cpu_has_answered_it() {
+    for (is_answered, jobs) in [(false, 1), (true, 2)] {
+        let h = &mut warm_fleet(Policy::Resend);
+        ask_copies(h, 100..101, 0);
+        let first = h.sent.remove(0);
+        h.tell(first.link, Update::Dropped { job: first.job.id, why: DropReason::Crashed });
+        if is_answered {
+            std::mem::take(&mut h.sent).iter().for_each(|sent| h.complete(sent));
+            assert_eq!(h.outcome(100), ANSWERED);
+        } else {
+            std::mem::take(&mut h.sent).iter().for_each(|sent| {
+                h.tell(
+                    sent.link,
+                    Update::Dropped { job: sent.job.id, why: DropReason::Undecodable },
+                )
+            });
+        }
+        ask_copies(h, 101..102, 5);
+        let paused = [h.sent[0].link];
+        h.run_until(h.now_ms() + 1500, &paused);
+        assert!(h.sent.iter().all(|it| it.job.cpu_only));
+        assert_eq!(h.sent.len().min(2), jobs);
+    }
+}

@@ -61,6 +61,8 @@ impl<C: Code, T> Tasks<C, T> {
                 let is_proven = ran_on == RanOn::Usual;
                 if is_proven {
                     self.clear_inputs(link, &flight, now);
+                } else if !self.quarantine.is_empty() {
+                    self.inputs_of(&flight).for_each(|it| self.quarantine.note_cpu_answer(it));
                 }
                 self.job_done(link, &flight, output, is_proven, now);
             }
