@@ -12,6 +12,8 @@ use crate::store::Entries;
 
 /// Each cell gets this many servers of every sort, even if it must share them with other cells.
 const LEAST_SERVERS: usize = 8;
+/// They stand on this many racks if there are so many, since a group and its parity each need their own.
+const LEAST_RACKS: usize = 8;
 /// A zone's servers go where its frontends are, unless it has hardly any.
 const OWN_ZONE_WEIGHT: usize = 30;
 
@@ -48,7 +50,7 @@ pub(crate) fn assign(
             frontends.push((cell, &member.zone));
         } else {
             let holds = Vec::from_iter(placements.iter().map(|it| it.includes(member)));
-            sorts.entry((&member.zone, holds)).or_default().push((key, json, home));
+            sorts.entry((&member.zone, holds)).or_default().push((key, json, home, &*member.rack));
         }
     }
     for ((zone, _), mut servers) in sorts {
@@ -58,18 +60,18 @@ pub(crate) fn assign(
         }
         // Neighbours by name are often on one rack.
         servers.sort_by_cached_key(|(key, ..)| hash(key));
-        let mut homes = Vec::from_iter(servers.iter().map(|(.., home)| home.clone()));
-        balance(&mut homes, &weights);
-        for ((key, json, _), home) in servers.iter().zip(homes) {
+        let mut homes = Vec::from_iter(servers.iter().map(|(_, _, home, _)| home.clone()));
+        balance(&mut homes, &Vec::from_iter(servers.iter().map(|it| it.3)), &weights);
+        for ((key, json, ..), home) in servers.iter().zip(homes) {
             home.into_iter().for_each(|cell| put(cell, key, json));
         }
     }
     wanted
 }
 
-/// `homes` has each server's cells. Changes as few as it can, so that each server has one, and each
-/// cell has about its share by weight.
-fn balance(homes: &mut [Vec<usize>], weights: &[usize]) {
+/// `homes` has each server's cells, and `racks` its rack. Changes as few as it can, so that each server has
+/// one, and each cell has about its share by weight, on enough racks.
+fn balance(homes: &mut [Vec<usize>], racks: &[&str], weights: &[usize]) {
     let (servers, total) = (homes.len(), weights.iter().sum::<usize>().max(1));
     let least = LEAST_SERVERS.min(servers);
     let shares = Vec::from_iter(weights.iter().map(|it| (servers * it).div_ceil(total).max(least)));
@@ -77,12 +79,24 @@ fn balance(homes: &mut [Vec<usize>], weights: &[usize]) {
     let mut sizes = vec![0; weights.len()];
     homes.iter().flatten().for_each(|&cell| sizes[cell] += 1);
 
+    // A cell keeps its only server on a rack that it needs, beyond its share if another cell has that too.
+    let mut on_racks = count_on_racks(homes, racks, weights.len());
+    let is_needed = |own: &BTreeMap<&str, usize>, rack| own.len() <= LEAST_RACKS && own[rack] == 1;
+    let mut most = Vec::from_iter((0..weights.len()).map(|cell| shares[cell] + slack(cell)));
+    for (home, &rack) in homes.iter().zip(racks).filter(|(home, _)| home.len() > 1) {
+        home.iter().for_each(|&cell| most[cell] += usize::from(is_needed(&on_racks[cell], rack)));
+    }
     // A cell that has too many first lets go of those that it shares.
     for only_shared in [true, false] {
-        for home in homes.iter_mut().filter(|home| home.len() > 1 || !only_shared) {
+        for (home, &rack) in homes.iter_mut().zip(racks).filter(|it| it.0.len() > 1 || !only_shared)
+        {
             home.retain(|&cell| {
-                let stays = sizes[cell] <= shares[cell] + slack(cell);
-                sizes[cell] -= usize::from(!stays);
+                let stays = sizes[cell] <= most[cell] || is_needed(&on_racks[cell], rack);
+                if !stays {
+                    sizes[cell] -= 1;
+                    on_racks[cell].entry(rack).and_modify(|it| *it -= 1);
+                    on_racks[cell].retain(|_, it| *it > 0);
+                }
                 stays
             });
         }
@@ -91,12 +105,33 @@ fn balance(homes: &mut [Vec<usize>], weights: &[usize]) {
         let cell = (0..sizes.len()).min_by_key(|&cell| (sizes[cell] + 1) * servers / shares[cell]);
         home.extend(cell.inspect(|&cell| sizes[cell] += 1));
     }
-    for (cell, size) in sizes.into_iter().enumerate() {
-        for _ in size..(shares[cell] - 2 * slack(cell)).max(least) {
-            let others = homes.iter_mut().filter(|home| !home.contains(&cell));
-            others.min_by_key(|home| home.len()).into_iter().for_each(|home| home.push(cell));
+    let mut on_racks = count_on_racks(homes, racks, weights.len());
+    let least_racks = BTreeSet::from_iter(racks).len().min(LEAST_RACKS);
+    for (cell, (mut size, own)) in sizes.into_iter().zip(&mut on_racks).enumerate() {
+        while own.len() < least_racks || size < (shares[cell] - 2 * slack(cell)).max(least) {
+            let lacks_racks = own.len() < least_racks;
+            let others = homes.iter_mut().zip(racks).filter(|(home, _)| !home.contains(&cell));
+            let best = others
+                .min_by_key(|(home, rack)| (lacks_racks && own.contains_key(*rack), home.len()));
+            let Some((home, rack)) = best else { break };
+            home.push(cell);
+            *own.entry(rack).or_default() += 1;
+            size += 1;
         }
     }
+}
+
+/// For each cell, how many servers it has on each rack.
+fn count_on_racks<'a>(
+    homes: &[Vec<usize>],
+    racks: &[&'a str],
+    cells: usize,
+) -> Vec<BTreeMap<&'a str, usize>> {
+    let mut counts = vec![BTreeMap::new(); cells];
+    for (home, &rack) in homes.iter().zip(racks) {
+        home.iter().for_each(|&cell| *counts[cell].entry(rack).or_default() += 1);
+    }
+    counts
 }
 
 #[cfg(test)]
@@ -144,6 +179,28 @@ mod tests {
         let first = cells(0..8000, 0..2000, &Entries::new());
         check_balance(&first, 8000);
         assert_eq!(cells(0..8000, 0..2000, &first), first);
+    }
+
+    #[test]
+    fn each_cell_has_every_rack_that_a_group_needs_and_then_nothing_moves() {
+        let names = ["a", "b", "c", "d", "e", "f", "g", "h", "i", "j", "k", "l"];
+        for (seed, racks, cells) in (0..600).map(|it| (it, 2 + it % 11, 2 + it % 7)) {
+            let draw = |at: usize, below: usize| hash(&format!("{seed} {at}")) as usize % below;
+            let (mut homes, mut on) = (Vec::new(), Vec::new());
+            for round in 1..5 {
+                homes.resize(5 + draw(1000 * round, 80), Vec::new());
+                on.extend((on.len()..homes.len()).map(|at| names[draw(at, racks)]));
+                on.truncate(homes.len());
+                let weights = Vec::from_iter((1..=cells).map(|it| 1 + draw(1000 * round + it, 9)));
+                balance(&mut homes, &on, &weights);
+                let needed = BTreeSet::from_iter(&on).len().min(8);
+                assert!(count_on_racks(&homes, &on, cells).iter().all(|it| it.len() >= needed));
+                (0..12).for_each(|_| balance(&mut homes, &on, &weights));
+                let settled = homes.clone();
+                balance(&mut homes, &on, &weights);
+                assert_eq!(homes, settled, "{seed}");
+            }
+        }
     }
 
     #[test]
