@@ -555,7 +555,7 @@ impl Driver {
         let commands = self.commands.clone();
         tokio::task::spawn_blocking(move || {
             let _vital = Vital::default();
-            let is_sound = prepare(&mut message, bundle.as_deref());
+            let is_sound = prepare(&mut message, bundle.as_deref(), now());
             report_back(&commands, move |it| {
                 it.pacer.send(&mut it.links, link, message);
                 it.preparing

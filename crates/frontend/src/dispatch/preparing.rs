@@ -3,6 +3,7 @@
 
 use std::borrow::Cow;
 use std::collections::{HashMap, HashSet};
+use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use bytes::Bytes;
 use tailcut_bundle::{Bundle, Input};
@@ -20,15 +21,30 @@ pub fn input_of(message: &ToServer<Input>) -> Option<(Digest, Role, &[u8])> {
 }
 
 /// Does that work, with the `bundle` if there are files to decode. Returns whether it could.
-pub fn prepare(message: &mut ToServer<Input>, bundle: Option<&Bundle>) -> bool {
-    let (Some((_, role, input)), Some(bundle)) = (input_of(message), bundle) else { return true };
-    match (tailcut_photo::decode_job(bundle, role, input).map(Cow::into_owned), message) {
-        (Ok(row), ToServer::Run(job)) => job.input = Bytes::from(row).into(),
-        (Ok(row), ToServer::Recheck(recheck)) => recheck.input = row.into(),
+pub fn prepare(message: &mut ToServer<Input>, bundle: Option<&Bundle>, now: Time) -> bool {
+    let Some(bundle) = bundle else { return true };
+    let decode = |role, input: &[u8]| {
+        tailcut_photo::decode_job(bundle, role, input).map(Cow::into_owned).ok()
+    };
+    replace_files(message, decode, now)
+}
+
+/// The files are a client's, so a decoder that panics fails only this message.
+fn replace_files(
+    message: &mut ToServer<Input>,
+    decode: impl FnOnce(Role, &[u8]) -> Option<Vec<u8>>,
+    now: Time,
+) -> bool {
+    let is_late = matches!(message, ToServer::Run(job) if job.start_by < now);
+    let Some((_, role, input)) = input_of(message) else { return true };
+    let row = (!is_late).then(|| catch_unwind(AssertUnwindSafe(|| decode(role, input))).ok()?);
+    match (row.flatten(), message) {
+        (Some(row), ToServer::Run(job)) => job.input = Bytes::from(row).into(),
+        (Some(row), ToServer::Recheck(recheck)) => recheck.input = row.into(),
         // Only its server can end a job, and it does so at once for one that is too late.
-        (Err(_), ToServer::Run(job)) => {
+        (None, ToServer::Run(job)) => {
             (job.input, job.start_by) = (Bytes::new().into(), Time::ZERO);
-            return false;
+            return is_late;
         }
         _ => {}
     }
@@ -56,5 +72,53 @@ impl Preparing {
 
     pub fn forget(&mut self, link: LinkId) {
         self.undecodable.retain(|it| it.0 != link);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use tailcut_core::protocol::Job;
+
+    use super::*;
+
+    const START_BY: Time = Time::from_nanos(1000);
+
+    /// Whether the job's file was sound, and the input that leaves.
+    fn prepared(decode: fn(Role, &[u8]) -> Option<Vec<u8>>, now: Time) -> (bool, Vec<u8>) {
+        let mut message = ToServer::Run(Job {
+            id: JobId(1),
+            bundle: Digest([0; 32]),
+            role: Role::Model,
+            input: Bytes::from_static(b"file").into(),
+            tenant: 0,
+            tenant_millilanes: 0,
+            displaces: false,
+            sent_at: Time::ZERO,
+            start_by: START_BY,
+            patience: Duration::ZERO,
+            width: 1,
+            borrows_at: None,
+            extra: false,
+            cpu_only: false,
+            priority: Default::default(),
+            heartbeat: None,
+            quiet: Duration::ZERO,
+            keep: None,
+        });
+        (replace_files(&mut message, decode, now), input_of(&message).unwrap().2.to_vec())
+    }
+
+    #[test]
+    fn a_decoder_that_panics_fails_only_its_job() {
+        assert_eq!(prepared(|_, _| Some(vec![1]), START_BY), (true, vec![1]));
+        assert_eq!(prepared(|_, _| panic!("a hostile file"), START_BY), (false, vec![]));
+    }
+
+    #[test]
+    fn a_job_that_is_too_late_to_start_is_not_decoded() {
+        let late = START_BY + Duration::from_nanos(1);
+        assert_eq!(prepared(|_, _| Some(vec![1]), late), (true, vec![]));
     }
 }
