@@ -30,7 +30,7 @@ mod traffic;
 mod world;
 
 pub use run::Report;
-pub use settings::{BadSpell, Harm, Machines, Poison, Sender, Settings};
+pub use settings::{BadSpell, Harm, Machines, Outage, Poison, Sender, Settings};
 use tailcut_workload::Workload;
 
 /// The same workload and settings always give the same report.

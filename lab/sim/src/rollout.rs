@@ -8,6 +8,7 @@ use tailcut_core::server;
 use tailcut_workload::Node;
 
 use crate::events::{Event, Request};
+use crate::settings::Outage;
 use crate::symbols::digest_of;
 use crate::world::{START, World};
 
@@ -19,6 +20,11 @@ const SPREAD: Duration = Duration::from_millis(800);
 
 impl World<'_> {
     pub fn schedule_rollouts(&mut self, node: Node) {
+        for Outage { during, .. } in self.settings.machines.outage.iter().filter(|it| it.unloads) {
+            [during.start, during.end]
+                .into_iter()
+                .for_each(|at| self.agenda.add(START + at, Event::Rollout(node)));
+        }
         for rollout in &self.workload.rollouts {
             for step in [LOAD, SWITCH, UNLOAD] {
                 let heard = step + SPREAD.mul_f64(self.rng.random());
@@ -33,6 +39,8 @@ impl World<'_> {
             Node::Server(index) => {
                 let versions = self.rollouts_past(UNLOAD)..=self.rollouts_past(LOAD);
                 let versions = versions.chain(self.own_models().map(|(version, _)| version));
+                let is_loaded = self.outage_at(index).is_none_or(|it| !it.unloads);
+                let versions = versions.filter(|_| is_loaded);
                 self.tell_server(index, server::Event::Serving(versions.map(digest_of).collect()))
             }
             Node::Frontend(index) => {

@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use tailcut_core::protocol::{DropReason, RanOn, ToServer};
 use tailcut_core::server::{self, Action, PeerId, Server};
-use tailcut_core::{Role, Time};
+use tailcut_core::{Code, Role, Time};
 use tailcut_workload::{Job, Node, Progress};
 
 use crate::events::{Event, Outcome, Packet};
 use crate::nodes::Running;
+use crate::settings::Outage;
 use crate::symbols::{Symbol, digest_of};
 use crate::world::World;
 
@@ -33,6 +34,11 @@ impl World<'_> {
             if service.serial_share.is_some() { server.sharing(|_, _| true) } else { server };
         node.core = Some(server.behind_backend(has_backend));
         node.lanes = (0..service.lanes).map(|_| None).collect();
+    }
+
+    pub fn outage_at(&self, server: usize) -> Option<&Outage> {
+        let outage = self.settings.machines.outage.as_ref();
+        outage.filter(|it| server < it.servers && it.during.contains(&self.elapsed()))
     }
 
     pub fn kill_server(&mut self, index: usize) {
@@ -64,6 +70,9 @@ impl World<'_> {
                     });
                     let (ending, harm) = poison.map(|it| it.harm.report()).unzip();
                     self.counters.poisonings.extend(poison.map(|_| self.elapsed()));
+                    let bytes = self.codes[0].bytes(role, &input);
+                    let outage = self.outage_at(index).filter(|it| bytes >= it.least_bytes);
+                    let ending = outage.map(|it| Err(it.why)).or(ending);
                     let ending =
                         ending.unwrap_or(Ok(if cpu_only { RanOn::Cpu } else { RanOn::Usual }));
                     let output = ending.map(|_| (bundle, input.infer(bundle, role)));

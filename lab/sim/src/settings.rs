@@ -76,6 +76,21 @@ pub struct Machines {
     /// One query in so many has a row of so many bytes, in place of the usual.
     pub large_rows: Option<(u64, usize)>,
     pub bad_spell: Option<BadSpell>,
+    pub outage: Option<Outage>,
+}
+
+/// A time in which some servers run, and their model does not.
+#[derive(Clone, Debug)]
+pub struct Outage {
+    pub during: Range<Duration>,
+    /// It is the first so many.
+    pub servers: usize,
+    /// How the jobs end that start meanwhile.
+    pub why: DropReason,
+    /// Smaller inputs are spared, as they may be when memory is full.
+    pub least_bytes: usize,
+    /// Whether the servers stop offering the model, as when their loaders are killed.
+    pub unloads: bool,
 }
 
 /// A time in which the whole network is worse.

@@ -13,10 +13,13 @@ use rand_pcg::Pcg64Mcg;
 use rayon::prelude::*;
 use tailcut_core::ParitySize;
 use tailcut_core::frontend::{Config, Policy};
-use tailcut_sim::{BadSpell, Settings, simulate};
+use tailcut_core::protocol::DropReason;
+use tailcut_sim::{BadSpell, Outage, Settings, simulate};
 use tailcut_workload::{Client, Job};
 
-const SCHEDULES: u64 = 200;
+/// The first so many slow the network or the servers, and the rest take the model or its memory away.
+const SLOWING: u64 = 200;
+const SCHEDULES: u64 = SLOWING + 120;
 const FAULT_ENDS_S: f64 = 10.0;
 /// The fleets are compared over these seconds.
 const JUDGED_S: (usize, usize) = (20, 30);
@@ -79,11 +82,26 @@ fn scenario(seed: u64, has_fault: bool) -> (String, Settings) {
     let for_s = pick(rng, &[0.5, 2.0, 5.0]);
     let at_s = FAULT_ENDS_S - for_s;
     let during = Duration::from_secs_f64(at_s)..Duration::from_secs_f64(FAULT_ENDS_S);
+    let outage = Outage {
+        during: during.clone(),
+        servers: [1, 2, usize::MAX][seed as usize / 4 % 3],
+        why: DropReason::NotServing,
+        least_bytes: 0,
+        unloads: false,
+    };
     let spell = |delay_ms, loss| BadSpell { during, delay: Duration::from_millis(delay_ms), loss };
     let mut add =
         |keys: &str| text += &format!("[[faults]]\n{keys}\nat_s = {at_s:?}\nfor_s = {for_s:?}\n");
     match seed % 6 {
         _ if !has_fault => {}
+        _ if seed >= SLOWING => {
+            settings.machines.outage = Some(match seed % 4 {
+                0 => Outage { unloads: true, ..outage },
+                1 => outage,
+                2 => Outage { why: DropReason::Crashed, ..outage },
+                _ => Outage { why: DropReason::Crashed, least_bytes: 100_000, ..outage },
+            })
+        }
         0 | 1 => settings.machines.bad_spell = Some(spell(pick(rng, &[10, 25, 75]), 0.0)),
         2 => settings.machines.bad_spell = Some(spell(0, pick(rng, &[0.01, 0.1]))),
         3 => add(&format!("kind = 'link'\ntarget = 'frontend'\nmbit = {}", pick(rng, &[100, 300]))),
@@ -118,8 +136,13 @@ fn within_ten_seconds_a_fleet_answers_as_well_as_one_that_never_had_the_fault() 
         (1..3).any(|at| healed[at] > 2 * calm[at] + calm[0] / 100 + 5)
     };
     let worse = Vec::from_iter(runs.iter().copied().filter(is_worse));
-    let [healed, calm] = [0, 1].map(|run| runs.iter().map(|it| it.1[run][1]).sum::<u64>());
+    let missed = |runs: &[(u64, [[u64; 3]; 2])]| {
+        [0, 1].map(|run| runs.iter().map(|it| it.1[run][1]).sum::<u64>())
+    };
+    let [healed, calm] = missed(&runs);
     let example = worse.first().map(|it| scenario(it.0, true));
     assert!(worse.is_empty(), "{healed} missed against {calm}: {worse:?}\n{example:?}");
-    assert!(replay.is_some() || healed <= calm * 3 / 2, "{healed} missed against {calm}");
+    for [healed, calm] in runs.chunks(SLOWING as usize).map(missed) {
+        assert!(replay.is_some() || healed <= calm * 3 / 2, "{healed} missed against {calm}");
+    }
 }

@@ -1,10 +1,10 @@
-//! What one event costs a frontend does not grow with the priorities or the models that wait.
+//! What one event costs a frontend does not grow with the priorities, models or tenants that wait.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use tailcut_core::Code;
-use tailcut_core::frontend::{Policy, Priority};
+use tailcut_core::frontend::{Policy, Priority, Tenant};
 use tailcut_core::protocol::{Load, Update};
 
 use crate::harness::{DIGESTS, Harness, LANES, Multiply};
@@ -46,6 +46,22 @@ fn many_priorities_cost_no_more_than_one() {
 #[test]
 fn a_hundred_models_cost_no_more_than_five_can() {
     assert!(cost_of_a_heartbeat(1, 100) <= 5 * cost_of_a_heartbeat(1, 1));
+}
+
+#[test]
+fn many_tenants_cost_no_more_than_seven_can() {
+    let mut h = Harness::new(Policy::Resend, 2, 2);
+    h.fill(1000);
+    for input in 0..WAITING {
+        h.query_with(input, |query| {
+            query.tenant = Tenant(input as u64 % 250);
+            query.deadline = query.deadline + Duration::from_secs(20);
+        });
+    }
+    DIGESTS.set(0);
+    h.tell(h.link_to(0), Update::Heartbeat);
+    let cost = DIGESTS.get();
+    assert!(h.sent.is_empty() && cost <= 7 * cost_of_a_heartbeat(1, 1));
 }
 
 #[test]
