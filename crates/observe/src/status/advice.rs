@@ -163,6 +163,10 @@ impl Traffic {
             Cause::StalledServer if !warnings.is_empty() => {
                 format!("See to the warnings: {share} of queries had no working server.")
             }
+            Cause::StalledServer if !self.had_stalls => format!(
+                "Wait for a model to load before you use it, and restart servers one at a time: \
+                 {share} of queries lost their server or found none, and no server stalled."
+            ),
             Cause::StalledServer => format!(
                 "Look for CPU limits, busy neighbours or a bad network on the servers' machines: \
                  {share} of queries were lost in stalls that have since ended."
@@ -230,6 +234,19 @@ mod tests {
         let mut idle = traffic(&[("no_room", 20.0)], 0.0);
         idle.servers.busy = 0.3;
         assert!(idle.advice(&[]).starts_with("Look for bursts, a slow network"));
+    }
+
+    #[test]
+    fn stalls_are_blamed_only_if_a_server_stalled() {
+        for suspicions in [0, 1] {
+            let mut now = FrontendSnapshot { uptime_s: 60.0, ..Default::default() };
+            now.stats.suspicions = suspicions;
+            let frontends = Minutes::from([("f".into(), Minute { now, ..Minute::default() })]);
+            let Traffic { had_stalls, .. } = Traffic::new(&[], &frontends, &Minutes::new());
+            let advice =
+                Traffic { had_stalls, ..traffic(&[("stalled_server", 20.0)], 0.0) }.advice(&[]);
+            assert_eq!(advice.contains("lost in stalls"), suspicions > 0, "{advice}");
+        }
     }
 
     #[test]

@@ -36,6 +36,9 @@ pub struct Traffic {
     /// The frontends whose certificates for clients have expired.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub(super) expired: Vec<String>,
+    /// Whether any server has fallen silent or overdue under a job.
+    #[serde(skip)]
+    pub(super) had_stalls: bool,
     /// Only `tailcut status` has these.
     pub(super) timings: Vec<VersionTiming>,
 }
@@ -109,6 +112,9 @@ impl Traffic {
                 .filter(|it| it.1.now.has_expired)
                 .map(|it| it.0.clone())
                 .collect(),
+            had_stalls: frontends
+                .values()
+                .any(|it| it.now.stats.suspicions > it.before.stats.suspicions),
             timings: Vec::new(),
         }
     }
