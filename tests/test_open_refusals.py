@@ -12,7 +12,6 @@ from itertools import count, islice
 
 from clients import INFER, connect, json_request, post_head, read_response, request
 from fleets import DEMO_BUNDLE, copy_of, frozen, wait_until
-from open_bugs import final_check, open_bug
 from test_catching_up import etcd  # noqa: F401
 from test_neighbours import TOKENS, tokens  # noqa: F401
 from test_reloads import frontend_with
