@@ -53,9 +53,10 @@ enum Level {
     SmallHolder = 39,
     /// It holds little, and may be a health check.
     HttpConnection = 40,
-    /// Beyond its reservation, for any connection. It takes a flood of tiny frames to get here.
+    /// Beyond its reservation, for one that is owed a response. It takes a flood of tiny frames to get here.
     AnyGrowth = 44,
-    /// A token, or all strangers, with under [`FEW_CONNECTIONS_BYTES`]. No crowd grows this far.
+    /// A token, or all strangers, with under [`FEW_CONNECTIONS_BYTES`], or a connection that is owed a response
+    /// and holds less than the average. A crowd's larger ones are closed before it grows this far.
     FewConnections = 46,
 }
 
@@ -298,8 +299,14 @@ impl Charge {
         let is_too_large = || {
             let (has_work, state) = (has_work(), self.state.lock().unwrap());
             let is_owed = has_work || state.reservations > 0;
-            let level = if is_owed { Level::AnyGrowth } else { Level::Growth };
-            !self.budget.has_room(level, &state.holder)
+            let Self { budget, .. } = self;
+            // Each connection has a clone of the budget.
+            let is_small = state.bytes < budget.held.load(Relaxed) / Arc::strong_count(budget);
+            match is_owed {
+                true if is_small && budget.has_room(Level::FewConnections, &state.holder) => false,
+                true => !budget.has_room(Level::AnyGrowth, &state.holder),
+                false => !budget.has_room(Level::Growth, &state.holder),
+            }
         };
         self.is_refused.load(Relaxed) || self.has_outgrown.load(Relaxed) && is_too_large()
     }
@@ -348,6 +355,23 @@ pub fn charged<F: Future>(task: F) -> impl Future<Output = F::Output> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_flood_closes_its_own_connections_before_a_smaller_one_that_is_owed_a_response() {
+        let budget = Budget::new(256 << 20, Memory::new(80 << 20));
+        let open = |_| budget.open(Protocol::Grpc, Some(NO_TOKEN)).unwrap();
+        let (honest, flood) = (open(0), Vec::from_iter((0..100).map(open)));
+        let grow = |it: &Charge, open| {
+            it.set_window(WindowBytes { filled: 0, open });
+            it.has_outgrown.store(true, Relaxed);
+        };
+        flood.iter().for_each(|it| grow(it, Level::AnyGrowth as usize * budget.part / 100));
+        grow(&honest, 64 << 10);
+        assert!(flood[0].must_close(|| true) && !honest.must_close(|| true));
+
+        flood.iter().for_each(|it| grow(it, Level::FewConnections as usize * budget.part / 100));
+        assert!(honest.must_close(|| true));
+    }
 
     #[test]
     fn a_newcomer_gets_in_beside_a_crowd_that_has_grown_as_far_as_it_can() {
