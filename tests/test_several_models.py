@@ -15,7 +15,7 @@ from tailcut.client import BadRequest, Client, Refused
 from test_pixels import exif, saved
 from test_recipes import saved_model, timm
 from test_whole_jpegs import scene
-from variants import ending_in, widened
+from variants import ending_in, node, widened
 
 PHOTO = (ROOT / "demo/photo.jpg").read_bytes()
 ROUTES = {"fashion": "classify", "crop": "classify", "squeeze": "classify", "vector": "embed"}
@@ -176,3 +176,16 @@ def test_python_gets_a_result_for_each_model(served):
             client.classify(PHOTO, models=["fashion"], version="1")
     with Client(fleet.http, "fashion", deadline=20) as client:
         assert client.classify(red, models=["hasty"])["hasty"].classes[0] == 0
+
+
+def test_a_model_with_two_embeddings_can_be_listed_beside_others(nodes, tmp_path):
+    nodes.run("deploy", DEMO_BUNDLE)
+    for model, names in [("one", ["only"]), ("two", ["short", "long"])]:
+        steps = widened("raw", names[0], 8)
+        steps += [node("Concat", [names[0]] * 2, [it], axis=1) for it in names[1:]]
+        nodes.run("deploy", ending_in(tmp_path / f"{model}.onnx", steps, names), "--form=embedding")
+    nodes.server().ready()
+    fleet, path = nodes.frontend(), "/classify?timeout=30000000&models=fashion,one,two"
+    assert "`output=long`" in request(fleet, path, PHOTO)[1]["error"]
+    results = request(fleet, f"{path}&output=long", PHOTO)[1]["results"]
+    assert [len(results[it]["embedding"]) for it in ("one", "two")] == [8, 16]

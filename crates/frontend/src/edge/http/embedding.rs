@@ -13,10 +13,14 @@ pub struct Embedding {
     embedding: Vec<f32>,
 }
 
+pub fn names(manifest: &Manifest) -> Vec<&str> {
+    let vectors = manifest.other_outputs.iter().filter(|output| output.is_vector());
+    vectors.map(|output| output.name.as_str()).collect()
+}
+
 /// The model's only vector, or the one that is `named`.
 pub fn select(manifest: &Manifest, named: Option<&str>) -> Result<Selection, Error> {
-    let vectors = manifest.other_outputs.iter().filter(|output| output.is_vector());
-    let names = Vec::from_iter(vectors.map(|output| output.name.as_str()));
+    let names = names(manifest);
     let name = match (named, &names[..]) {
         (None, &[only]) => only,
         (Some(name), _) if names.contains(&name) => name,

@@ -5,6 +5,7 @@ use hyper::StatusCode;
 use hyper::http::request::Parts;
 use serde::{Serialize, Serializer};
 use tailcut_transport::error::Error;
+use tailcut_transport::http::listed_models;
 use tailcut_transport::memory::Lease;
 use tailcut_transport::models::Listed;
 
@@ -57,6 +58,7 @@ pub async fn answer(
 ) -> Result<Response, Error> {
     let (mut options, mut id, mut top, mut output) = (Options::default(), None, DEFAULT_TOP, None);
     let (query, mut list) = (head.uri.query().unwrap_or_default(), None);
+    let may_embed = gives == Gives::Embedding || listed_models(head).is_some();
     for (name, value) in form_urlencoded::parse(query.as_bytes()) {
         match &*name {
             "id" => id = Some(value),
@@ -66,7 +68,7 @@ pub async fn answer(
                     "name the models once: in the path, or as in `/classify?models=a,b`",
                 ));
             }
-            "output" if gives == Gives::Embedding => output = Some(value),
+            "output" if may_embed => output = Some(value),
             "top" if gives == Gives::Labels => {
                 top = value.parse().ok().filter(|&top| top > 0).ok_or_else(|| {
                     Error::bad_input("`top` is how many labels you want; give 1 or more")
@@ -100,7 +102,9 @@ pub async fn answer(
         // Among several, a model that has no labels gives its embedding.
         let embeds = gives == Gives::Embedding || !listed.is_empty() && manifest.output.is_absent();
         let selection = if embeds {
-            embedding::select(manifest, output.as_deref())
+            // At /classify the name is for those of the models that need one.
+            let is_meant = gives == Gives::Embedding || embedding::names(manifest).len() > 1;
+            embedding::select(manifest, output.as_deref().filter(|_| is_meant))
         } else {
             labels::select(manifest, top)
         }?;
