@@ -125,10 +125,11 @@ impl Pixels {
         }
     }
 
-    /// It takes no room that a tenant has to itself. Background work keeps to the first half of the rest.
+    /// It takes no room that a tenant has to itself. Background work leaves enough for the largest live photo.
     pub fn take_if_free(&self, tenant: Option<u64>, is_live: bool, need: Need) -> Option<Reserved> {
         let (all, bytes) = (&self.in_all[usize::from(need.is_apart)], (need.mib as usize) << 20);
-        if !is_live && bytes > (all.whole.limit() / 2).saturating_sub(all.whole.held()) {
+        let for_background = all.whole.most_alone(false) - all.whole.limit() / IN_ALL;
+        if !is_live && bytes > for_background.saturating_sub(all.whole.held()) {
             return None;
         }
         let lease = all.of(tenant).try_lease(bytes, !need.is_original)?;
@@ -169,6 +170,14 @@ mod tests {
         let pixels = pixels();
         let held = Vec::from_iter((0..24).flat_map(|tenant| fill(&pixels, tenant)));
         assert!((2 * 768..=3 * 768).contains(&(32 * held.len())), "{}", 32 * held.len());
+    }
+
+    #[test]
+    fn background_work_leaves_room_for_the_largest_live_photo() {
+        let pixels = pixels();
+        let background = || pixels.take_if_free(None, false, apart(32, false));
+        let _held = Vec::from_iter(std::iter::from_fn(background));
+        assert!(pixels.take_if_free(None, true, apart(768, true)).is_some());
     }
 
     #[tokio::test]
