@@ -10,6 +10,8 @@
 
 `helm test` also lacked the bundles' claim, so it judged by etcd alone where nodes follow the ledger. It now mounts it.
 
+**Checked** with Helm 4 and a real API server: an install into a new namespace and an upgrade both pass with autoscaling on, and `helm template` refuses.
+
 **Test.** `test_turning_autoscaling_on_in_a_template_drops_no_count_of_pods` replaces the expected failure, which asked for a count. `test_helm_test_sees_the_orders_that_nodes_see`.
 
 **Cost.** Whoever autoscales with `helm template` must set that value once. Helm's user must be allowed to list Deployments, as `--wait` already needs.
