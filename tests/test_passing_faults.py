@@ -11,14 +11,16 @@ from onnx import helper
 
 from fleets import DEMO_BUNDLE, SECOND, TAILCUT, wait_until
 from nodes import ANY_PORT
-from processes import is_alive, named, with_descendants
+from open_bugs import final_check, open_bug
+from processes import is_alive, memory_mb, named, with_descendants
 from test_known_answers import on, scores, server_on
 from test_lost_orders import on_empty_etcd
 from test_machine_faults import server_in_cgroup, use, version_that_answers
 from test_mixed_processors import another_release, steep_in_the_dark
 from test_seals import BLACK, LIGHT
 from test_self_checks import deploy
-from test_worker_probes import PROMISED_S
+from test_worker_probes import PROMISED_S, SLOW_ARC_TANGENT, arc_tangent_that
+from test_workers import crowd
 from variants import SLOW, constant, ending_in, node
 from wrong_servers import start, stop
 
@@ -217,3 +219,23 @@ def test_a_server_that_can_start_no_thread_or_process_keeps_its_workers_and_serv
     while time.monotonic() < began + 2 * PROMISED_S:
         assert scores(fleet, images[:1])
     assert "out of service" not in server.log.read_text()
+
+
+@open_bug("a process frees its memory in its own class, and no other outlives the server to do it")
+def test_a_killed_servers_idle_worker_frees_its_memory_though_no_core_is_idle(nodes):
+    deploy(nodes, SLOW_ARC_TANGENT)
+    # Each worker takes half a gigabyte, in pages that are slow to free.
+    grows = """static int has_grown; if (!has_grown++) {
+        prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0);
+        memset(sbrk(1 << 29), 1, 1 << 29);
+    }"""
+    library = arc_tangent_that(grows, nodes.folder)
+    (server := server_on(nodes, library, "--lanes=1", "--inference-timeout-ms=60000")).ready()
+    worker = max(named("worker", server.process.pid), key=memory_mb)
+    assert memory_mb(worker) > 500
+    # As a check leaves it.
+    os.sched_setscheduler(worker, os.SCHED_IDLE, os.sched_param(0))
+    crowd(nodes, [worker])
+    server.process.kill()
+    time.sleep(3)
+    final_check(not is_alive(worker), worker)

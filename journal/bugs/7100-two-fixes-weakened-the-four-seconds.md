@@ -16,6 +16,6 @@
 
 **Test.** `test_a_fault_that_no_probe_shows_is_found_while_checks_get_no_idle_time` with slow queries failed twice in two runs, at 7.8 and 7.9 s. `two_inferences_of_half_a_second_do_not_put_off_the_end_of_a_term` and the tests of `samples.rs` cover the rest.
 
-**Cost.** By arithmetic, a worker of a 500 ms model spends 34% of its time on these two inferences, where it spent 29%. Nothing changes up to 250 ms, but for one uncontended lock on each answer. Where a check's worker joins the pool, as with several threads or a model of under 1 ms, each check takes two more inferences.
+**Cost.** By arithmetic, a worker of a 500 ms model spends 34% of its time on these two inferences, where it spent 29%. Nothing changes up to 250 ms, but for one uncontended lock on each answer. Where a check's worker joins the pool, as with several threads or a model of under 1 ms, each check takes two more inferences. ResNet-18 on a full server of two lanes took 31.1, 32.3 and 31.2 ms of CPU for each answer before, and 27.4, 30.5 and 30.2 ms after, run alternately. The machine was crowded and the builds differ in other fixes too, so that rules out only a large cost.
 
 **Left.** If a load's first query is an outlier and a fault begins before the first usual one, that one's answer is taken as right.
