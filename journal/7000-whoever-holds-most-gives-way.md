@@ -29,4 +29,4 @@ All figures are simulations of five lanes and two frontends, with a model of 18 
 - A version that was not yet timed took any queue, and a flood at another frontend kept it from ever being timed.
 
 ## Cost
-Five bytes in each job, and 21 in a full server's report, from version 8 of the wire. A priority no longer takes a job past a smaller tenant's. A flood of jobs that are twenty times as long as the small tenant's uses 55% to 77% of the lanes for its answers, where it used 65% to 93%, since stopped jobs are lost.
+None of this was measured with a real model. Five bytes in each job, and 21 in a full server's report, from version 8 of the wire. A priority no longer takes a job past a smaller tenant's. A flood of jobs that are twenty times as long as the small tenant's uses 55% to 77% of the lanes for its answers, where it used 65% to 93%, since stopped jobs are lost.

@@ -18,7 +18,7 @@
 
 **Fix.** [7000](../7000-whoever-holds-most-gives-way.md).
 
-**Test.** `lab/sim/tests/tenants.rs`, which now plays over 20 mixes under two policies and 6 to 24 seeds. Six of its tests failed before.
+**Test.** `lab/sim/tests/tenants.rs`, which now plays over 20 mixes under two policies and 6 to 24 seeds. Six of its tests failed before. On real processes, both tests that found the bug had none of the small tenant's queries refused.
 
 **Cost.** See 7000.
 
