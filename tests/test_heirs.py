@@ -339,10 +339,13 @@ def test_a_restore_of_a_folder_ends_a_model_that_came_later(nodes):
 
     nodes.run("deploy", DEMO_BUNDLE)
     nodes.server().ready()
-    shutil.copytree(store := nodes.folder / "store", backup := nodes.folder / "backup")
+    store, backup = nodes.folder / "store", nodes.folder / "backup"
+    sections = ["models", "settings", "lasting"]
+    for section in sections:
+        shutil.copytree(store / section, backup / section)
     nodes.run("deploy", copy_of(DEMO_BUNDLE, nodes.folder / "other", model="other"))
     wait_until(holders_of_other, "the later model")
-    for section in ["models", "settings", "lasting"]:
+    for section in sections:
         (store / section / "other").unlink(missing_ok=True)
         shutil.copytree(backup / section, store / section, dirs_exist_ok=True)
     nodes.run("sync", "--restored")

@@ -118,7 +118,7 @@ impl Orders {
         };
         let asked_for = Some((self.connection, key.id(), location.clone()));
         if std::mem::replace(&mut self.asked_for, asked_for) != self.asked_for {
-            self.fetches = Some(fetch(session.clone(), snapshot.clone(), self.home.is_some()));
+            self.fetches = Some(fetch(session.clone(), snapshot.clone(), !has_no_model));
             self.fetch = Fetch::UnderWay;
         }
         self.home = Some((key.clone(), location));
