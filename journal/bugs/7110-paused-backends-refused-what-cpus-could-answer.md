@@ -6,7 +6,7 @@
 
 **Cause.** A lane waited out `--inference-timeout-ms` for its backend, and only then asked the CPU, which computes every answer anyway.
 
-**Fix.** A call has a thread of its own. It is *overdue* after half of its job's slack, and no sooner than four times the usual call and 20 ms. The CPU then answers that job, and the model's next jobs until the call has ended. The input is flagged as after any hang.
+**Fix.** A call has a thread of its own. It is *overdue* after half of its job's slack, and no sooner than four times the usual call and 20 ms. The CPU then answers that job, and the model's next jobs until the call has ended. The input is flagged as after any hang, if it had been sent. At first those that only waited behind a hang were flagged too, which `test_jobs_that_wait_behind_a_hang_are_not_lost_with_it` caught.
 
 | Not chosen | Why |
 |---|---|

@@ -216,7 +216,8 @@ impl Bundle {
     pub fn held_open(&self) -> Result<Self, BundleError> {
         let open = |file: &str| match File::open(self.dir.join(file)) {
             Ok(open) => Ok((file.into(), open.into())),
-            Err(error) => Err(BundleError::Unreadable { path: self.dir.join(file), error }),
+            Err(error) => (self.held.get(file).map(|it| (file.into(), it.clone())))
+                .ok_or(BundleError::Unreadable { path: self.dir.join(file), error }),
         };
         let files = self.manifest.files.keys().map(String::as_str).chain([MANIFEST_FILE]);
         Ok(Self { held: files.map(open).collect::<Result<_, _>>()?, ..self.clone() })

@@ -26,6 +26,16 @@ pub trait Engine: Send + Sync {
     /// It waits for the output, so the serving loop must not call it.
     fn run(&self, role: Role, input: &[u8]) -> Result<Output, Mishap>;
 
+    /// Like [`run`](Self::run), but it asks `may_send` just before the input leaves for a backend.
+    fn run_if(
+        &self,
+        may_send: &dyn Fn() -> bool,
+        role: Role,
+        input: &[u8],
+    ) -> Result<Output, Mishap> {
+        if may_send() { self.run(role, input) } else { Err(Mishap::Declined) }
+    }
+
     /// Whether it should get no jobs for now, though it has not failed a check.
     fn is_set_aside(&self) -> bool {
         false

@@ -16,7 +16,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use tailcut_bundle::Bundle;
-use tailcut_bundle::answers::Summary;
+use tailcut_bundle::answers::{KnownAnswers, Summary};
 use tailcut_bundle::memory::{self, NoMemory};
 use tailcut_fleet::{Announcement, AnswersId, Findings, GRACE, Host, Partners, Pushes, Reproduced};
 use tokio::sync::{Notify, watch};
@@ -49,6 +49,8 @@ pub struct ModelManager {
 struct Held {
     models: Vec<Arc<Model>>,
     wanted: BTreeSet<String>,
+    /// By digest, the known answers of the latest load. An earlier one may still be going on.
+    latest_answers: BTreeMap<String, Option<KnownAnswers>>,
     /// Wanted on other servers only.
     elsewhere: BTreeSet<String>,
     /// For each that is held and not wanted here, since when it has been due to go.
@@ -95,6 +97,12 @@ impl Held {
 
     fn copy_of(&self, digest: &str) -> Option<&Bundle> {
         self.models.iter().map(|it| &*it.bundle).find(|it| it.digest_hex() == digest)
+    }
+
+    fn wants(&self, bundle: &Bundle) -> bool {
+        let latest = self.latest_answers.get(bundle.digest_hex());
+        self.wanted.contains(bundle.digest_hex())
+            && latest.is_none_or(|it| it.as_ref() == bundle.answers())
     }
 
     fn lacks(&self, bundle: &Bundle) -> bool {
@@ -145,13 +153,13 @@ impl ModelManager {
     }
 
     fn is_wanted(&self, bundle: &Bundle) -> bool {
-        self.held.lock().unwrap().wanted.contains(bundle.digest_hex())
+        self.held.lock().unwrap().wants(bundle)
     }
 
-    /// Unless it was withdrawn or moved while it loaded.
+    /// Unless it was withdrawn, moved or given other known answers while it loaded.
     fn offer(&self, model: Arc<Model>) {
         let mut held = self.held.lock().unwrap();
-        if held.lacks(&model.bundle) && held.wanted.contains(model.bundle.digest_hex()) {
+        if held.lacks(&model.bundle) && held.wants(&model.bundle) {
             self.announce_answers(&mut held, &model.bundle);
             held.models.retain(|it| it.bundle.digest() != model.bundle.digest());
             model.is_on_trial.store(held.on_trial.contains(model.bundle.digest_hex()), Relaxed);
@@ -325,6 +333,7 @@ impl Host for ModelManager {
         self.forget_doubts(|it| !wanted.contains(it));
         let held = &mut *self.held.lock().unwrap();
         held.too_large.retain(|it| wanted.contains(it));
+        held.latest_answers.retain(|it, _| wanted.contains(it));
         held.displaced.retain(|it| wanted.contains(it));
         (held.wanted, held.elsewhere) = (wanted, elsewhere);
         self.changed.notify_one();
@@ -377,6 +386,8 @@ impl Host for ModelManager {
 
     fn load(&self, bundle: &Arc<Bundle>, gives_way: bool) -> anyhow::Result<()> {
         self.forget_doubts(|it| it == bundle.digest_hex() && bundle.answers().is_some());
+        let latest = (bundle.digest_hex().into(), bundle.answers().cloned());
+        self.held.lock().unwrap().latest_answers.extend([latest]);
         let is_proposal = bundle.precedent().is_some_and(|it| it.is_proposal);
         if self.held.lock().unwrap().lacks(bundle) {
             let Held { busy, is_urgent, .. } = *self.held.lock().unwrap();
@@ -399,8 +410,11 @@ impl Host for ModelManager {
             self.withdraw_outdated(bundle, |old| arithmetic::stays_the_same(old, bundle));
             match standby {
                 Some(model) => offer(model),
-                None => (self.order.in_turn(bundle, load))
-                    .inspect_err(|_| self.withdraw_outdated(bundle, |_| false))?,
+                None => (self.order.in_turn(bundle, load)).inspect_err(|_| {
+                    if self.is_wanted(bundle) {
+                        self.withdraw_outdated(bundle, |_| false)
+                    }
+                })?,
             }
         }
         if !is_proposal {
@@ -488,6 +502,28 @@ pub(crate) mod tests {
         let held = [now, now + GRACE].map(|time| held_at(&manager, time, false));
         manager.load(&old, false).unwrap();
         assert_eq!([&held[1], &held_at(&manager, now + GRACE, false)], ["2", "2"]);
+    }
+
+    #[test]
+    fn a_load_that_ends_after_one_for_later_known_answers_is_never_offered() {
+        let (manager, [bundle, _]) = manager();
+        let overtaken = manager.held.lock().unwrap().models[0].clone();
+        let answers = overtaken.bundle.own_answers().unwrap().clone();
+        manager.load(&Bundle::clone(&bundle).with_answers(answers).into(), false).unwrap();
+        manager.offer(overtaken);
+        let held = manager.held.lock().unwrap();
+        assert!(held.copy_of(bundle.digest_hex()).unwrap().answers().is_some());
+    }
+
+    #[test]
+    fn a_model_that_made_room_loads_again_though_its_files_have_left_the_cache() {
+        let (manager, _) = manager();
+        let (cache, source) = (tempfile::tempdir().unwrap(), demo(1));
+        std::os::unix::fs::symlink(source.dir(), cache.path().join("1")).unwrap();
+        let bundle = Arc::new(Bundle::open(cache.path().join("1")).unwrap());
+        let model = manager.load_afresh(&bundle, Priority::normal()).unwrap();
+        drop(cache);
+        assert!(manager.load_afresh(&model.bundle, Priority::normal()).is_ok());
     }
 
     #[test]

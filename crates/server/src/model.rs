@@ -1,8 +1,8 @@
 //! A bundle that is loaded and warm, and inferences on it.
 
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -136,17 +136,23 @@ impl Inference {
         if self.cpu_only || is_out {
             return self.run_on_cpu();
         }
-        match self.call_backend() {
+        // Whichever comes first decides: the input's leaving, or the end of our patience.
+        let is_sent = Arc::new(OnceLock::new());
+        match self.call_backend(is_sent.clone()) {
             Some(result) => self.conclude(result),
             // Its input may be what hangs the backend, and must not go on to others.
-            None => self.recover(true),
+            None if *is_sent.get_or_init(|| false) => self.recover(true),
+            None => self.run_on_cpu(),
         }
     }
 
     /// `None` if it is overdue.
-    fn call_backend(&self) -> Option<Result<Output, Mishap>> {
+    fn call_backend(&self, is_sent: Arc<OnceLock<bool>>) -> Option<Result<Output, Mishap>> {
         let (model, role, input) = (self.model.clone(), self.role, self.input.clone());
-        let (ask, examiner) = (move || model.engine.run(role, &input), self.model.examiner.clone());
+        let (ask, examiner) = (
+            move || model.engine.run_if(&|| *is_sent.get_or_init(|| true), role, &input),
+            self.model.examiner.clone(),
+        );
         let late = move |result| match result {
             Err(Mishap::Wrong(error)) => examiner.accuse(error),
             Err(_) => examiner.check_soon(),

@@ -119,7 +119,7 @@ impl Remote {
     }
 
     /// Sends a query, on a connection that has shown that it leads to the right model.
-    fn answer(&self, role: Role, input: &[u8]) -> Result<Output> {
+    fn answer(&self, may_send: &dyn Fn() -> bool, role: Role, input: &[u8]) -> Result<Output> {
         let (arrived, turn) = (Instant::now(), &mut self.turn(role, false));
         // It would join a hang, and pass for its cause.
         let last_loss = turn.losses.as_ref().and_then(|it| it.last);
@@ -130,6 +130,9 @@ impl Remote {
             let loads = turn.model.loads.count();
             if !turn.lane.is_proven(self.bundle.digest()) || !self.has_passed_all(turn.model) {
                 self.prove(turn, role).context(Unproven)?;
+            }
+            if !may_send() {
+                return Err(anyhow!("its job could wait no longer")).context(Unproven);
             }
             let is_kept = turn.lane.is_kept();
             match self.send(turn, !is_kept, role, input) {
@@ -378,7 +381,16 @@ impl Remote {
 
 impl Engine for Remote {
     fn run(&self, role: Role, input: &[u8]) -> Result<Output, Mishap> {
-        self.answer(role, input).map_err(|error| self.mishap(role, error))
+        self.run_if(&|| true, role, input)
+    }
+
+    fn run_if(
+        &self,
+        may_send: &dyn Fn() -> bool,
+        role: Role,
+        input: &[u8],
+    ) -> Result<Output, Mishap> {
+        self.answer(may_send, role, input).map_err(|error| self.mishap(role, error))
     }
 
     fn is_set_aside(&self) -> bool {
