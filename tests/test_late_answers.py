@@ -95,8 +95,8 @@ def test_a_late_tick_shows_a_freeze_that_ends_just_as_a_large_photo_does(fleet):
 
 def test_a_brief_freeze_is_noticed_on_a_connection_that_has_long_been_quiet(fleet):
     photo = (ROOT / "demo/photo.jpg").read_bytes().ljust(30_000, b"\0")
-    head = b"POST /classify?timeout=35000 HTTP/1.1\r\nContent-Length: 30000\r\n\r\n"
-    for _ in range(5):
+    head = b"POST /classify?timeout=65000 HTTP/1.1\r\nContent-Length: 30000\r\n\r\n"
+    for _ in range(8):
         with connect(fleet.http) as connection:
             connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             connection.sendall(LIVE + b"\r\n")
@@ -104,7 +104,7 @@ def test_a_brief_freeze_is_noticed_on_a_connection_that_has_long_been_quiet(flee
             time.sleep(0.9)
             with frozen(*fleet.pids("frontends")):
                 connection.sendall(head + photo[:15_000])
-                time.sleep(0.04)
+                time.sleep(0.07)
                 connection.sendall(photo[15_000:])
             assert read_response(connection)[0] in (429, 504)
 

@@ -9,11 +9,13 @@
 //! while as much work again is left. That is overload. Then the newest go first, since they can still
 //! be answered in time. Those that have been passed over are refused, with as much of the CPU as that
 //! takes: up to three quarters of it, or all once they are nearly late. If even that leaves them late,
-//! nothing is answered, so that they are as little late as they can be.
+//! it is better spent on answers, and they get only an eighth. HTTP/1 clients cannot send more
+//! meanwhile, and so slow down to what we can do.
 //!
 //! A round of large batches can take far longer than it should. So a request whose time is nearly up
 //! does not wait for the next, but goes ahead.
 
+mod backoff;
 mod queue;
 
 use std::cell::Cell;

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
+use super::backoff::Backoff;
 use crate::triage::{HASTY, LONG_PAUSE};
 
 /// The CPU time that one round of requests should take, and the bounds on their number.
@@ -10,8 +11,9 @@ const ROUND: Duration = Duration::from_millis(2);
 const TURNS: (f32, f32) = (8.0, 256.0);
 /// In overload, a request is stale once it has waited for one part in this many of its time.
 const STALE: u32 = 4;
-/// While both kinds wait, stale requests get so many of every eight rounds.
-const STALE_ROUNDS: u32 = 6;
+/// While both kinds wait, stale requests get so many of every eight rounds: the second number while
+/// the [`Backoff`] to refuse them in time is in vain.
+const STALE_ROUNDS: (u32, u32) = (6, 1);
 /// A round's time includes work for earlier rounds, so refusals would look dearer than they are.
 const FEWEST_REFUSALS: f32 = 32.0;
 /// So many may go ahead between two rounds.
@@ -56,6 +58,8 @@ pub struct Queue<W> {
     behind: Option<(Instant, Duration)>,
     /// How many have had their turn since then.
     served: f32,
+    /// While refusals are late.
+    backoff: Option<Backoff>,
     pub round: Round,
     rounds: u32,
     /// The turns in a round, for requests that are served and for stale ones, which cost less.
@@ -73,6 +77,7 @@ impl<W> Queue<W> {
             waiters_seen: 0,
             behind: None,
             served: 0.0,
+            backoff: None,
             round: Round::InOrder,
             rounds: 0,
             sizes: [4.0 * TURNS.0; 2],
@@ -148,8 +153,17 @@ impl<W> Queue<W> {
             || now - since > 2 * self.deadline
             || is_long && now - oldest > first_wait + self.deadline / 2;
         let (has_stale, had_stale) = (self.is_stale(oldest, now), self.round == Round::Stale);
-        // A refusal that is about to be late comes before any answer.
-        let share = if now - oldest > self.deadline * 2 / 3 { 8 } else { STALE_ROUNDS };
+        let (backlog, deadline) = (self.waiting.len(), self.deadline);
+        self.backoff = (now - oldest > deadline)
+            .then(|| self.backoff.unwrap_or_else(|| Backoff::begin(backlog, deadline, now)));
+        let is_in_vain =
+            self.backoff.as_mut().is_some_and(|it| it.is_in_vain(backlog, deadline, now));
+        let share = match is_in_vain {
+            true => STALE_ROUNDS.1,
+            // A refusal that is about to be late comes before any answer.
+            false if now - oldest > deadline * 2 / 3 => 8,
+            false => STALE_ROUNDS.0,
+        };
         let is_owed = has_stale && self.rounds * share % 8 < share;
         self.round = match is_overload {
             false => Round::InOrder,
@@ -185,7 +199,7 @@ impl<W> Queue<W> {
         self.served += taken;
         if self.waiting.is_empty() {
             (self.behind, self.round, self.taken) = (None, Round::InOrder, 0.0);
-            (self.served, self.flooded_rounds) = (0.0, 0);
+            (self.served, self.backoff, self.flooded_rounds) = (0.0, None, 0);
         }
         !self.waiting.is_empty()
     }
@@ -204,15 +218,12 @@ mod tests {
     const REFUSAL: Duration = Duration::from_micros(16);
     const PARSED_REFUSAL: Duration = Duration::from_micros(25);
 
-    const CONNECTIONS: u32 = 8000;
-
-    /// A core that can answer 25,000 requests a second.
+    /// A core that can answer 25,000 requests a second, for clients with 8,000 connections.
     struct Core {
         queue: Queue<Instant>,
         now: Instant,
         refusal: Duration,
         late_refusals: u32,
-        longest_wait: Duration,
     }
 
     impl Core {
@@ -222,7 +233,6 @@ mod tests {
                 now: Instant::now(),
                 refusal: REFUSAL,
                 late_refusals: 0,
-                longest_wait: Duration::ZERO,
             }
         }
 
@@ -234,7 +244,7 @@ mod tests {
                     && due <= self.now
                 {
                     sent += 1;
-                    if self.queue.waiting.len() < CONNECTIONS as usize {
+                    if self.queue.waiting.len() < 8000 {
                         self.queue.wait(due, due);
                     }
                 }
@@ -243,7 +253,6 @@ mod tests {
                     let is_answered = !turn.is_shed(timeout) && now + took - arrived < timeout;
                     *if is_answered { &mut answered } else { &mut refused } += 1;
                     self.late_refusals += u32::from(now + took - arrived >= timeout);
-                    self.longest_wait = self.longest_wait.max(now + took - arrived);
                     took += if is_answered { ANSWER } else { self.refusal };
                     true
                 });
@@ -283,15 +292,16 @@ mod tests {
     }
 
     #[test]
-    fn beyond_that_none_waits_longer_than_it_takes_to_refuse_all_that_are_open() {
-        let at_sight = [75_000, 125_000].map(|rate| (REFUSAL, rate));
+    fn overload_leaves_most_of_the_best_rate_and_ends_with_the_load() {
+        let at_sight = [30_000, 75_000, 125_000].map(|rate| (REFUSAL, rate));
         let parsed = [50_000, 125_000].map(|rate| (PARSED_REFUSAL, rate));
         for (refusal, rate) in at_sight.into_iter().chain(parsed) {
             let mut core = Core { refusal, ..Core::new() };
-            (0..2).for_each(|_| _ = core.offer(rate, DEADLINE));
-            let bound = CONNECTIONS * refusal + 3 * ROUND;
-            assert!(core.longest_wait < bound, "{:?} at {rate}", core.longest_wait);
-            core.offer(12_000, DEADLINE);
+            core.offer(rate, DEADLINE);
+            let (answered, refused) = core.offer(rate, DEADLINE);
+            assert!(answered > 20_000, "{answered} of {rate}");
+            assert!(refused > 4000, "nobody waits for ever, yet only {refused} were refused");
+            assert!(core.offer(12_000, DEADLINE).0 > 11_900);
             assert_eq!(core.offer(12_000, DEADLINE).1, 0);
         }
     }
@@ -299,7 +309,7 @@ mod tests {
     #[test]
     fn refusals_are_in_time_again_once_the_core_can_make_them_though_overload_goes_on() {
         let mut core = Core::new();
-        for rate in [125_000, 40_000] {
+        for rate in [125_000, 40_000, 40_000, 40_000] {
             core.offer(rate, DEADLINE);
         }
         core.late_refusals = 0;
