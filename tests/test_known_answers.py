@@ -183,7 +183,7 @@ def test_release_0_3_cannot_erase_them(nodes):
 def test_a_running_server_caches_those_that_come_later(nodes):
     nodes.run("deploy", DEMO_BUNDLE, program=OLDEST)
     nodes.server().ready()
-    nodes.run("deploy", DEMO_BUNDLE)
+    nodes.run("record-answers")
     wait_until(lambda: list(nodes.folder.glob("cache/*/answers-*")), "it to fetch them")
     (nodes.folder / "store/bundles").rename(nodes.folder / "unmounted")
     (restarted := nodes.server()).ready()

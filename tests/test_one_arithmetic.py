@@ -134,6 +134,18 @@ def test_a_server_that_cannot_fetch_new_answers_gives_up_the_old_scores(nodes, i
     wait_until(lambda: scores(frontend, dark[:100]) is None, "a refusal")
 
 
+@pytest.mark.parametrize(("build", "kind"), ALTERED_BY_0_6[:1])
+def test_deploying_a_version_without_answers_again_keeps_its_scores(nodes, build, kind):
+    processor, (images, flags) = on(nodes, kind), inputs_and_flags(build)
+    order = "deploy", build(nodes.folder / "net.onnx"), *flags
+    nodes.run(*order, "--no-known-answers", program=RELEASE_0_6)
+    old, frontend = start(nodes, "old", program=RELEASE_0_6, **processor), nodes.frontend()
+    before = only_answer(frontend, [old], images)
+    nodes.run(*order)
+    new = start(nodes, "new", **processor)
+    assert np.array_equal(only_answer(frontend, [old, new], images), before)
+
+
 @open_bug("servers of release 0.5 follow no precedent, and each kind has its own sums")
 def test_an_upgraded_server_keeps_its_scores_among_several_kinds_of_0_5(nodes):
     images, _ = deploy(nodes, eight_bits, avx2 := on(nodes, processors.AVX2), PREVIOUS)

@@ -49,10 +49,17 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let (bundle, mut notes) = opened?;
     let described = timing::source::<bare::Args>(&args.deploy.bundle);
     loop {
-        let (found, bundle) = (answers::find(&args.deploy, &bundle)?, bundle.clone());
+        let (mut found, bundle) = (answers::find(&args.deploy, &bundle)?, bundle.clone());
+        // With no answers to keep, that flag marks the version as needing none.
+        found.is_kept &= !args.answers.no_known_answers || found.seen.is_some();
         let (bundle, took) = match &found.stored {
             Some(stored) if found.is_kept => {
                 args.answers.check_kept(stored)?;
+                if stored.answers().is_none() {
+                    let note =
+                        "it still has no known answers; `tailcut record-answers` gives it some";
+                    notes.push(note.into());
+                }
                 // Once a server has it, `status` gives its time.
                 (bundle, (!found.is_loaded).then(|| args.answers.time(stored)).flatten())
             }

@@ -172,7 +172,7 @@ async fn replace_entry(
 
 /// What a `deploy` finds of its bundle's version.
 pub struct Found {
-    /// The bundle with its stored known answers, unless it has none or they are lost.
+    /// The bundle with any known answers that it has in the store, unless it is new or they are lost.
     pub stored: Option<Bundle>,
     /// Whether it keeps those, since to deploy it again must not change its scores. It does unless
     /// no server has loaded the version, and one says that a faulty machine may have recorded them.
@@ -196,10 +196,9 @@ pub fn find(args: &deploy::Args, bundle: &Bundle) -> Result<Found> {
         let nodes = Report::list(&*store).await?;
         let model = models.iter().find(|it| it.name == manifest.model);
         let version = model.and_then(|it| it.versions.get(&manifest.version));
-        let mut stored = None;
-        if let Some(Version { digest, stored_in, answers: Some(answers), .. }) = version
-            && digest == bundle.digest_hex()
-        {
+        let same = version.filter(|it| it.digest == bundle.digest_hex());
+        let mut stored = same.filter(|it| it.answers.is_none()).map(|_| bundle.clone());
+        if let Some(Version { stored_in, answers: Some(answers), .. }) = same {
             let place = bundles::location(stored_in.as_deref(), address)?;
             let mut fetched = fetch_answers(&place, bundle, answers).await;
             if let Some(named) = named.as_deref().filter(|it| fetched.is_err() && *it != place) {
@@ -232,9 +231,7 @@ pub fn find(args: &deploy::Args, bundle: &Bundle) -> Result<Found> {
         Ok(Found {
             stored,
             is_kept,
-            compute_as: version
-                .filter(|it| it.digest == digest)
-                .and_then(|it| it.compute_as.clone()),
+            compute_as: same.and_then(|it| it.compute_as.clone()),
             is_loaded,
             seen: version.and_then(|it| it.answers.clone()),
             servers: Report::platforms_of(&manifest.model, &nodes),

@@ -360,6 +360,7 @@ impl Deployment<'_> {
 
         let output = manifest.outputs().next().context("the model has no output")?;
         let row = output.shape.get(1..).unwrap_or_default();
+        let is_kept = self.found.is_some_and(|it| it.is_kept);
         let new = Version {
             digest: bundle.digest_hex().into(),
             stored_in,
@@ -374,7 +375,8 @@ impl Deployment<'_> {
                 Some(recorded) => recorded.compute_as.clone(),
                 None => old.and_then(|it| it.compute_as.clone()),
             },
-            waives_answers: answers.is_none(),
+            waives_answers: answers.is_none()
+                && (!is_kept || old.is_none_or(|it| it.waives_answers)),
             answers_were_missed: old
                 .is_some_and(|it| it.answers == answers && it.answers_were_missed),
             answers,

@@ -70,7 +70,7 @@ pub struct Args {
     // Lets a machine without the runtime or the memory deploy a bundle. Off, as servers are then
     // held only to their own first outputs. Use it only if no machine can record them (journal 1220).
     #[arg(long, conflicts_with = "compute_as")]
-    no_known_answers: bool,
+    pub no_known_answers: bool,
 }
 
 impl Args {
