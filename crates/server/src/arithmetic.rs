@@ -47,7 +47,13 @@ impl Arithmetic {
     }
 
     /// The bundle with this server's [own answers](Bundle::own_answers), unless it may not serve it.
-    pub fn choose(&self, bundle: Bundle, priority: Priority) -> Result<Bundle> {
+    /// Findings go by digest, so it reports none once later known answers mean that it is not wanted.
+    pub fn choose(
+        &self,
+        bundle: Bundle,
+        priority: Priority,
+        is_wanted: &dyn Fn() -> bool,
+    ) -> Result<Bundle> {
         let standard = (bundle.answers().cloned(), bundle.precedent().cloned());
         let refused = self.refused.lock().unwrap().get(&bundle.digest()).cloned();
         if let Some((_, refusal)) = refused.filter(|it| it.0 == standard) {
@@ -92,7 +98,9 @@ impl Arithmetic {
             }
             Err(error) => return Err(error),
         };
-        self.report(&bundle, precedent);
+        if is_wanted() {
+            self.report(&bundle, precedent);
+        }
         Ok(bundle)
     }
 

@@ -84,7 +84,7 @@ impl Handle {
         priority: Priority,
         is_wanted: &dyn Fn() -> bool,
     ) -> anyhow::Result<Arc<Model>> {
-        let bundle = &Arc::new(self.arithmetic.choose(bundle.held_open()?, priority)?);
+        let bundle = &Arc::new(self.arithmetic.choose(bundle.held_open()?, priority, is_wanted)?);
         let settings = &self.settings;
         let (reference, known) = self.reference_for(bundle, priority)?.unzip();
         let (reference, known) = (reference.map(Arc::new), known.unwrap_or_default());

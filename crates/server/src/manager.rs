@@ -219,7 +219,9 @@ impl ModelManager {
     fn load_afresh(&self, bundle: &Arc<Bundle>, priority: Priority) -> anyhow::Result<Arc<Model>> {
         self.with_tries(bundle, || {
             match self.server.load_while(bundle, priority, &|| self.is_wanted(bundle)) {
-                Err(error) if is_for_memory(&error) => self.carry_over(bundle).ok_or(error),
+                Err(error) if is_for_memory(&error) && self.is_wanted(bundle) => {
+                    self.carry_over(bundle).ok_or(error)
+                }
                 result => result,
             }
         })
@@ -513,6 +515,16 @@ pub(crate) mod tests {
         manager.offer(overtaken);
         let held = manager.held.lock().unwrap();
         assert!(held.copy_of(bundle.digest_hex()).unwrap().answers().is_some());
+    }
+
+    #[test]
+    fn an_overtaken_load_leaves_the_later_ones_precedent_alone() {
+        let (manager, [bundle, _]) = manager();
+        let answers = manager.held.lock().unwrap().models[0].bundle.own_answers().unwrap().clone();
+        manager.load(&Bundle::clone(&bundle).with_answers(answers).into(), false).unwrap();
+        manager.server.findings.send_modify(|it| it.precedents.clear());
+        manager.load_afresh(&bundle, Priority::normal()).unwrap();
+        assert!(manager.server.findings.borrow().precedents.is_empty());
     }
 
     #[test]
