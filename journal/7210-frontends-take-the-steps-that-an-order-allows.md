@@ -1,5 +1,7 @@
 # 7210. Frontends take the steps that an order allows
 
+**Undone** in [7600](7600-frontends-steps-are-undone.md).
+
 ## The problem
 
 A secured fleet's frontends may not write a model's record, so its rollouts needed a process with the admin token. They stopped if that machine did, or if the token was replaced.

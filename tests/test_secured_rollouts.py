@@ -10,7 +10,7 @@ from contextlib import ExitStack, suppress
 import pytest
 from tritonclient.utils import InferenceServerException
 
-from fleets import SECOND, TAILCUT, copy_of, frozen, wait_until
+from fleets import SECOND, TAILCUT, frozen, wait_until
 from open_bugs import final_check, open_bug
 from processes import with_descendants
 from secured import ROLES, Secured
@@ -19,7 +19,6 @@ from test_upgrade import RELEASE_0_6, previous  # noqa: F401
 
 OPERATOR = ["--cluster-tls=operator"]
 SERVER = ["server", "--listen=127.0.0.1:0", "--cluster-tls=server"]
-RECORD, STEP = "/tailcut/models/fashion", "/tailcut/reports/frontend-[step]fashion"
 
 
 def test_a_rollout_ends_though_its_command_is_killed_or_detaches(tmp_path):
@@ -87,6 +86,7 @@ def test_a_detached_rollback_reaches_nodes_that_have_lost_etcd(tmp_path, images)
         wait_until(lambda: not version_of_answer(fleet, images[:1]), "a refusal")
 
 
+@open_bug("no process is left that may change a version")
 def test_a_rollout_ends_though_its_commands_machine_stops(tmp_path):
     with ExitStack() as stack:
         fleet = Secured(tmp_path, stack)
@@ -99,83 +99,28 @@ def test_a_rollout_ends_though_its_commands_machine_stops(tmp_path):
             for pid in list(with_descendants(command.pid)):
                 os.kill(pid, signal.SIGKILL)
             fleet.kill_standbys()
-        wait_until(lambda: not rollout_of(fleet), "the rollout to end")
-        assert set(serving(fleet).values()) == {"2"}
-        fleet.start_server("--name=new")
-        assert wait_until(lambda: serving(fleet).get("new"), "its report") == "2"
-        assert stored(fleet, RECORD)["current"] == "1"
-        fleet.admin("sync")
-        assert stored(fleet, RECORD)["current"] == "2" and not stored(fleet, STEP)
-        assert "rolled back 2 -> 1" in fleet.admin("rollout", "rollback")
+        wait_until(lambda: fleet.status()["models"][0]["loaded_on"]["2"] == 5, "the loads")
+        time.sleep(5)
+        final_check(not rollout_of(fleet), rollout_of(fleet))
 
 
-def stored(fleet, key: str) -> dict | None:
-    value = json.loads(fleet.etcdctl("operator", "get", key, "--print-value-only").stdout or "{}")
-    value.pop("checksum", None)
-    return value or None
+def test_a_node_of_0_6_agrees_with_the_others_after_a_commands_machine_has_stopped(tmp_path):
+    def has_settled():
+        status = fleet.status()
+        return not status["models"][0]["rollout"] or "run its command again" in str(status)
 
-
-def forge_a_step(fleet, **changes):
-    record = stored(fleet, RECORD)
-    model = record | {"epoch": record["epoch"] + 100} | changes
-    step = json.dumps({"after": record["epoch"], "model": model})
-    assert fleet.etcdctl("frontend", "put", STEP, step).returncode == 0
-
-
-def forge_an_end(fleet, version: str):
-    outcome = {"result": "finished", "from": "1", "to": version}
-    forge_a_step(fleet, current=version, rollout=None, outcome=outcome)
-
-
-def serving_on_a_new_server(fleet) -> set[str]:
-    """Of all nodes. The others have had as long to read the store."""
-    name = f"new-{len(fleet.status()['nodes'])}"
-    fleet.start_server(f"--name={name}")
-    wait_until(lambda: serving(fleet).get(name), "its report")
-    return set(serving(fleet).values())
-
-
-def test_a_frontends_key_takes_no_step_that_was_not_ordered(tmp_path):
     with ExitStack() as stack:
         fleet = Secured(tmp_path, stack)
         fleet.admin("deploy", SECOND)
-        fleet.admin("deploy", copy_of(SECOND, tmp_path / "3", version="3"))
-        fleet.admin("rollout", "start", "2", "--manual")
-        fleet.kill_standbys()
-        for version in "32":
-            forge_an_end(fleet, version)
-            assert serving_on_a_new_server(fleet) == {"1"}
-        fleet.admin("rollout", "rollback")
-        forge_an_end(fleet, "2")
-        assert serving_on_a_new_server(fleet) == {"1"}
-
-        # The same forgery counts for a rollout that would end so by itself.
-        fleet.admin("rollout", "start", "2", "--manual")
-        fleet.admin("rollout", "start", "2", "--hold-s=1000", "--detach")
-        fleet.kill_standbys()
-        forge_an_end(fleet, "2")
-        wait_until(lambda: set(serving(fleet).values()) == {"2"}, "the step")
-
-
-def test_running_nodes_keep_to_a_step_that_rolled_a_canary_back(tmp_path, images):
-    def is_rolled_back():
-        for _ in range(10):
-            version_of_answer(fleet, images[:40])
-        return not rollout_of(fleet)
-
-    with ExitStack() as stack:
-        fleet = Secured(tmp_path, stack)
-        fleet.admin("deploy", failing_on_trousers(tmp_path / "failing"))
-        fleet.admin("rollout", "start", "3", "--canary=0.5", "--hold-s=1000", "--detach")
-        fleet.kill_standbys()
-        wait_until(is_rolled_back, "the rollback")
-        epoch, running = stored(fleet, STEP)["model"]["epoch"], serving(fleet)
-        wait_until(
-            lambda: {it["epochs"]["fashion"] for it in fleet.status()["nodes"]} == {epoch}, "all"
-        )
-        forge_an_end(fleet, "3")
-        serving_on_a_new_server(fleet)
-        assert {serving(fleet)[name] for name in running} == {"1"}
+        with frozen(*(it["process"].pid for it in fleet.servers)):
+            fleet.admin("rollout", "start", "2", "--hold-s=0", "--detach")
+            fleet.kill_standbys()
+        wait_until(has_settled, "the rollout to end or stall")
+        fleet.spawn(RELEASE_0_6, *SERVER, "--name=old", stdout=subprocess.DEVNULL)
+        wait_until(lambda: serving(fleet).get("old"), "its report")
+        assert len(set(serving(fleet).values())) == 1
+        fleet.admin("rollout", "start", "2", "--hold-s=0")
+        wait_until(lambda: set(serving(fleet).values()) == {"2"}, "all nodes")
 
 
 def put_the_backup_back(fleet):
@@ -197,16 +142,12 @@ def replace_the_token(fleet):
     set_the_token(fleet)
 
 
-def test_a_rollout_whose_token_is_replaced_beside_a_node_of_0_6_says_so_and_can_be_carried_on(
-    tmp_path,
-):
+def test_a_rollout_whose_token_is_replaced_says_so_and_can_be_carried_on(tmp_path):
     def is_reported():
         return "run its command again" in str(fleet.status()["warnings"])
 
     with ExitStack() as stack:
         fleet = Secured(tmp_path, stack)
-        fleet.spawn(RELEASE_0_6, *SERVER, "--name=old", stdout=subprocess.DEVNULL)
-        wait_until(lambda: serving(fleet).get("old"), "its report")
         fleet.admin("deploy", SECOND)
         fleet.environment["TAILCUT_ADMIN_TOKEN"] = fleet.admin_token
         start = ["rollout", "start", "2", "--hold-s=0"]
@@ -222,15 +163,19 @@ def test_a_rollout_whose_token_is_replaced_beside_a_node_of_0_6_says_so_and_can_
         assert "rolled out" in fleet.admin(*start) and not is_reported()
 
 
+@open_bug("no process is left whose token may change a version")
 def test_a_rollout_ends_though_its_token_is_replaced(tmp_path):
+    def has_ended_or_stopped():
+        return not rollout_of(fleet) or "run its command again" in str(fleet.status()["warnings"])
+
     with ExitStack() as stack:
         fleet = Secured(tmp_path, stack)
         fleet.admin("deploy", SECOND)
         with frozen(*(it["process"].pid for it in fleet.servers)):
             fleet.admin("rollout", "start", "2", "--hold-s=0", "--detach")
             replace_the_token(fleet)
-        wait_until(lambda: not rollout_of(fleet), "the rollout to end")
-        assert set(serving(fleet).values()) == {"2"}
+        wait_until(has_ended_or_stopped, "the rollout")
+        final_check(not rollout_of(fleet), rollout_of(fleet))
 
 
 def keep_a_backup(fleet):

@@ -3,7 +3,6 @@
 import itertools
 import json
 import shutil
-import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
@@ -20,7 +19,6 @@ from fleets import DEMO_BUNDLE, SECOND, Oracle, rewrite_manifest, wait_until
 from handmade import sha256
 from operators import Operator
 from secured import Secured
-from test_upgrade import RELEASE_0_6
 from variants import constant, ending_in, node
 
 
@@ -160,10 +158,6 @@ def test_a_frontend_that_may_not_roll_back_stops_the_canary_itself(images, tmp_p
         fleet.admin("deploy", failing_on_trousers(tmp_path / "failing"))
         fleet.admin("rollout", "start", "3", "--manual", "--canary=0.5")
         fleet.kill_standbys()
-        # Beside a node of 0.6, frontends take no step.
-        old = ["server", "--listen=127.0.0.1:0", "--cluster-tls=server"]
-        fleet.spawn(RELEASE_0_6, *old, stdout=subprocess.DEVNULL)
-        wait_until(lambda: len(fleet.status()["nodes"]) == 7, "its report")
 
         def versions() -> set[str]:
             """Of eight requests that each hold some trousers."""

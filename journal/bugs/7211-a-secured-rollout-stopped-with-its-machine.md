@@ -1,5 +1,7 @@
 # 7211. A secured rollout stopped with its command's machine, or with a new token
 
+**Open again,** since the fix was undone in [7600](../7600-frontends-steps-are-undone.md).
+
 **Found by** independent tests of releases 0.5 and 0.6.
 
 **How it showed.** The rollout stayed where it was until the command was run again.

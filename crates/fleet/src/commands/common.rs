@@ -122,7 +122,7 @@ pub async fn follow_rollout(
             Ok(now) => status = now,
             Err(error) if error.is::<Forbidden>() => {
                 return Err(error.context(
-                    "the rollout goes on without us; to follow it, run this again with the current admin token",
+                    "the rollout has stopped; run this again with the current admin token",
                 ));
             }
             Err(error) if error.is::<OrdersLost>() || error.is::<Undeployed>() => {

@@ -149,7 +149,8 @@ struct Target {
     store: StoreArgs,
     /// Return once the order is stored. The fleet carries it out whether or not this waits
     // Saves the wait, which was not measured. Off, as the exit status then says nothing of the
-    // outcome. Use it if you follow with `status` (journals 011 and 053).
+    // outcome, and a secured fleet's frontends may not carry a rollout on. Use it if you follow
+    // with `status` (journals 011 and 053).
     #[arg(long)]
     detach: bool,
     #[command(flatten)]
@@ -337,6 +338,11 @@ async fn give(order: &Order, store: &dyn Store) -> Result<String> {
     let mut status = ModelStatus::new(model.clone(), &fleet);
     if !target.detach {
         status = follow_rollout(store, &target.store, status).await?;
+    } else if store.admin_token().is_some() {
+        eprintln!(
+            "note: a process on this machine carries this out; if that is stopped, and no frontend \
+             holds the admin token, run the command again"
+        );
     }
     let line = status.rollout_line().unwrap_or_else(|| format!("version {goal} is serving"));
     let Model { current, rollout, .. } = &status.model;

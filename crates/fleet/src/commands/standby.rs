@@ -1,7 +1,7 @@
 //! A process that carries a rollout on if its command is killed.
 //!
-//! A secured fleet's frontends can take its steps, but only the admin token can
-//! record them in the ledger, and sign what is pushed to servers that have lost the store.
+//! A secured fleet's frontends have no right to, and to give them one would let a node's key change a
+//! version.
 
 use std::env;
 use std::io::{self, Read, Write};

@@ -12,7 +12,7 @@ use tokio::time::sleep;
 
 use super::checked_term::CheckedTerm;
 use super::context::Context;
-use super::trust::{FollowedSteps, ReplacedKeys};
+use super::trust::ReplacedKeys;
 use super::view::Recovery;
 use crate::backoff::Backoff;
 use crate::records::{Contents, Kind, Ledger, Order, Reconciler, Recorded, StoreId, StoreKey};
@@ -59,7 +59,6 @@ pub struct Orders {
     keys: ReplacedKeys,
     /// On which the store's key was last read.
     keys_connection: Connection,
-    steps: FollowedSteps,
 }
 
 /// The store as a node must take it.
@@ -108,7 +107,7 @@ impl Orders {
         snapshot: &Snapshot,
         has_no_model: bool,
     ) -> Option<Corrected> {
-        let mut contents = Contents::of(&self.steps.keep_to(snapshot));
+        let mut contents = Contents::of(snapshot);
         let home = contents.key.clone().zip(contents.ledger_location().map(str::to_owned));
         let Some((key, location)) = home.filter(|_| contents.election.is_some()) else {
             let remembered = Vec::from_iter(self.remembered.values().cloned());

@@ -1,9 +1,6 @@
 //! What a running node will not believe of etcd, because of what it has read there before.
 
-use std::collections::BTreeMap;
-
-use crate::records::{Model, StoreKey, Stored};
-use crate::store::Snapshot;
+use crate::records::StoreKey;
 
 /// The keys of the admin tokens that a node has seen replaced. An old disk or a backup of etcd takes
 /// such a token again.
@@ -27,33 +24,6 @@ impl ReplacedKeys {
             self.replaced.extend(last.filter(|it| it.id() == key.id() && !it.is_like(key)));
         }
         self.is_back
-    }
-}
-
-/// By model, its record and the last step that a node followed from there.
-#[derive(Default)]
-pub struct FollowedSteps(BTreeMap<String, (String, String)>);
-
-impl FollowedSteps {
-    /// The snapshot, but with no step taken back. Or any frontend's key could bring back a canary that
-    /// a step has rolled back.
-    pub fn keep_to(&mut self, snapshot: &Snapshot) -> Snapshot {
-        let mut kept = snapshot.clone();
-        for now in Stored::of(snapshot) {
-            if let Some((_, step)) = self.0.get(now.name).filter(|it| it.0 == now.record) {
-                let goes_on = |(before, now): (Model, Model)| {
-                    now.epoch >= before.epoch && before.may_lead_to(&now)
-                };
-                let before = Stored { step: Some(step), ..now };
-                if !before.model().ok().zip(now.model().ok()).is_some_and(goes_on) {
-                    kept.steps.insert(now.name.into(), step.clone());
-                }
-            }
-        }
-        let followed = Stored::of(&kept)
-            .filter_map(|it| Some((it.name.into(), (it.record.into(), it.step?.into()))));
-        self.0 = followed.collect();
-        kept
     }
 }
 

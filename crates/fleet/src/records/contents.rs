@@ -11,7 +11,6 @@ use super::metadata::Metadata;
 use super::model::{Model, Version};
 use super::order::{Order, Serials};
 use super::settings::Settings;
-use super::step::Stored;
 use super::store_key::{Signed, StoreId, StoreKey};
 use crate::store::{Election, Section, Snapshot, Store};
 
@@ -106,9 +105,8 @@ impl Contents {
         for (name, json) in &snapshot.settings {
             all.settings.extend(Settings::parse(name, json).map(|it| (name.clone(), it)));
         }
-        for stored in Stored::of(snapshot) {
-            let name = &stored.name.to_owned();
-            let read = stored.model().and_then(|model| {
+        for (name, json) in &snapshot.models {
+            let read = Model::parse(name, json).and_then(|model| {
                 let model = all.models.entry(name.clone()).or_insert(model);
                 settings_of(name, Some(model), snapshot.settings.get(name))
             });

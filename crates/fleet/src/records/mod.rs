@@ -24,7 +24,6 @@ mod reconcile;
 mod report;
 mod settings;
 pub mod shared;
-mod step;
 mod store_key;
 mod transaction;
 
@@ -48,6 +47,5 @@ pub(crate) use reconcile::{Reconciled, Reconciler};
 pub use report::{Findings, ModelSummary, Problem, Report, Withdrawn};
 pub use settings::{Defaults, Placement, Settings};
 pub(crate) use shared::{Part, Parts};
-pub(crate) use step::{Stored, StoredModels};
 pub use store_key::{StoreId, StoreKey};
 pub(crate) use transaction::Transaction;

@@ -7,7 +7,6 @@ use serde::{Deserialize, Serialize};
 
 use super::checksum::Checksum;
 use super::pauses::{Pauses, Stage};
-use super::step::StoredModels;
 use crate::store::{Section, Store};
 use crate::validation::as_share;
 
@@ -300,7 +299,8 @@ impl Model {
 
     /// Leaves out a record that cannot be read, so that it costs only its own model.
     pub async fn list(store: &dyn Store) -> Result<Vec<Self>> {
-        Ok(StoredModels::read(store).await?.iter().filter_map(|it| it.model().ok()).collect())
+        let entries = store.list(Section::Models).await?;
+        Ok(entries.iter().filter_map(|(key, json)| Self::parse(key, json).ok()).collect())
     }
 
     pub async fn exists(store: &dyn Store, name: &str) -> Result<bool> {
@@ -309,8 +309,7 @@ impl Model {
 
     /// The model called `name`, or the only one there is.
     pub async fn find(store: &dyn Store, name: Option<&str>) -> Result<Self> {
-        let stored = StoredModels::read(store).await?;
-        let entries = &stored.records;
+        let mut entries = store.list(Section::Models).await?;
         let all = entries.keys().cloned().collect::<Vec<_>>().join(", ");
         let key = match name {
             _ if entries.is_empty() => {
@@ -321,6 +320,6 @@ impl Model {
             None => bail!("there are several models\nhint: pass `--model` with one of: {all}"),
         };
         let missing = || format!("there is no model `{key}`\nhint: the models are: {all}");
-        stored.iter().find(|it| it.name == key).with_context(missing)?.model()
+        Self::parse(key, &entries.remove(key).with_context(missing)?)
     }
 }

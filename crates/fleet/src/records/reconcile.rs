@@ -13,7 +13,6 @@ use super::contents::{Contents, LedgerKey};
 use super::ledger::{Ledger, LedgerError, Recorded};
 use super::metadata::Metadata;
 use super::order::Order;
-use super::step::Step;
 use super::store_key::{StoreId, StoreKey};
 use crate::files::create_dir_durably;
 use crate::store::{Entry, Section, Snapshot, Store};
@@ -70,10 +69,6 @@ impl<'a> Reconciler<'a> {
     }
 
     pub async fn run(&self) -> Result<Reconciled> {
-        if self.store.admin_token().is_some() && self.records {
-            // A frontend's token may have been replaced, and the steps count where they are.
-            let _ = Step::adopt_all(self.store).await;
-        }
         let mut recovered = BTreeSet::new();
         loop {
             let Some((first, mut ledger)) = self.find_ledger().await? else {

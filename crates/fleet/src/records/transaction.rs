@@ -17,7 +17,6 @@ use super::order::{Order, Serials};
 use super::reconcile::Reconciler;
 use super::report::Report;
 use super::settings::Settings;
-use super::step::Step;
 use super::store_key::StoreKey;
 use crate::store::{Election, Entry, Section, Store};
 
@@ -25,7 +24,6 @@ pub(crate) struct Transaction<'a> {
     store: &'a dyn Store,
     name: &'a str,
     stored_model: Option<String>,
-    stored_step: Option<String>,
     stored_settings: Option<String>,
     stored_metadata: Option<String>,
     stored_key: Option<String>,
@@ -58,7 +56,6 @@ impl<'a> Transaction<'a> {
             store,
             name,
             stored_model: stored.models.remove(name),
-            stored_step: stored.steps.remove(name),
             stored_settings: stored.settings.remove(name),
             stored_metadata: stored.metadata.remove(Metadata::KEY),
             stored_key: stored.metadata.remove(StoreKey::KEY),
@@ -195,17 +192,12 @@ impl<'a> Transaction<'a> {
             true => None,
             false => Reconciler::again(self.store).run().await?.ledger,
         };
-        let mut read = vec![
+        let read = [
             (Section::Models, self.name, self.stored_model.as_deref()),
             (Section::Settings, self.name, self.stored_settings.as_deref()),
             (Section::Metadata, Metadata::KEY, self.stored_metadata.as_deref()),
             (Section::Metadata, StoreKey::KEY, self.stored_key.as_deref()),
         ];
-        // Only a rollout can gain a step.
-        let step_key = Step::key(self.name);
-        if self.election.is_some() && self.model.as_ref().is_some_and(|it| it.rollout.is_some()) {
-            read.push((Section::Reports, &step_key, self.stored_step.as_deref()));
-        }
         let json = Checksum::ENTRY.write(&self.metadata)?;
         let last = StoreKey::parse(self.stored_key.as_ref());
         let key = StoreKey::for_next_order(last, self.store.admin_token())?;
@@ -233,9 +225,6 @@ impl<'a> Transaction<'a> {
         let mut writes = if has_record { [writes, metadata] } else { [metadata, writes] }.concat();
         writes
             .extend(summary.as_deref().map(|json| (Section::Metadata, &*summary_key, Some(json))));
-        if has_record && self.stored_step.is_some() {
-            writes.push((Section::Reports, &step_key, None));
-        }
         // This changes every time, so no reading that began before the last write still holds.
         writes.push((Section::Metadata, StoreKey::KEY, Some(&key_json)));
         let is_written = match is_withdrawal {

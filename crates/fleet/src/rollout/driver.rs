@@ -6,14 +6,12 @@ use tailcut_secure::Dialer;
 
 use super::advance::{PATIENCE, advance, is_barely_tried, present};
 use super::cut_off::cut_off_servers;
-use crate::records::{Model, Phase, Report, StoredModels};
-use crate::store::{Forbidden, Store};
+use crate::records::{Model, Phase, Report};
+use crate::store::{Forbidden, Section, Store};
 
 const STEP_INTERVAL: Duration = Duration::from_millis(200);
-/// How long a driver with the admin token has to write the next state, before one without it writes a step.
-const TIME_FOR_OTHERS: Duration = Duration::from_secs(2);
-/// If no step would count, the rollout has stalled after so long.
-const STALLED_AFTER: Duration = Duration::from_secs(15);
+/// How long another driver has to take a step that this one has no right to.
+const TIME_FOR_OTHERS: Duration = Duration::from_secs(15);
 
 /// Moves rollouts along. Any number of drivers may run at once: they agree or lose the swap.
 pub struct Driver {
@@ -56,7 +54,7 @@ impl Driver {
     /// The models whose rollouts nobody with the right is carrying on.
     pub fn stalled(&self) -> BTreeSet<String> {
         let is_stalled =
-            |seen: &Seen| seen.refused_at.is_some_and(|it| it.elapsed() > STALLED_AFTER);
+            |seen: &Seen| seen.refused_at.is_some_and(|it| it.elapsed() > TIME_FOR_OTHERS);
         self.seen.iter().filter(|(_, seen)| is_stalled(seen)).map(|it| it.0.clone()).collect()
     }
 
@@ -66,7 +64,7 @@ impl Driver {
     }
 
     async fn try_step(&mut self, store: &dyn Store, now: Instant) -> Result<Vec<Report>> {
-        let models = StoredModels::read(store).await?;
+        let models = store.list(Section::Models).await?;
         let (mut fleet, mut has_looked) = (Report::list(store).await?, false);
         if let Some((last, true)) = self.last_success {
             // Nodes could not report during an outage either, so it does not count as waiting, and
@@ -75,10 +73,9 @@ impl Driver {
                 seen.since = now - (last - seen.since).saturating_sub(PATIENCE);
             }
         }
-        for stored in models.iter() {
+        for (name, stored) in &models {
             // A record that we cannot read must not hold up the other models.
-            let Ok(model) = stored.model() else { continue };
-            let name = &model.name;
+            let Ok(model) = Model::parse(name, stored) else { continue };
             if model.rollout.is_none() {
                 self.seen.remove(name);
                 continue;
@@ -101,20 +98,10 @@ impl Driver {
             }
             if let Some(mut next) = next {
                 next.epoch += 1;
-                match stored.write_record(store, &next).await {
-                    Err(error) if error.is::<Forbidden>() => {
-                        let is_left_to_us = stored.step.is_some()
-                            || now - *seen.refused_at.get_or_insert(now) >= TIME_FOR_OTHERS;
-                        // Nodes of release 0.6 would follow no step.
-                        let is_followed = || fleet.iter().all(|it| it.member.gossips);
-                        if !(is_left_to_us
-                            && is_followed()
-                            && stored.write_step(store, &next).await?)
-                        {
-                            seen.refused_at.get_or_insert(now);
-                        }
-                    }
-                    written => _ = written?,
+                let json = next.to_json()?;
+                match store.swap(Section::Models, name, Some(stored), &json).await {
+                    Err(error) if error.is::<Forbidden>() => _ = seen.refused_at.get_or_insert(now),
+                    swapped => _ = swapped?,
                 }
             }
         }

@@ -58,17 +58,12 @@ impl Section {
 /// A section's keys and their values.
 pub type Entries = BTreeMap<String, String>;
 
-/// Begins the keys of the steps of `records/step`, among the reports. A model's name follows.
-pub(crate) const STEP_KEYS: &str = "frontend-[step]";
-
 /// The durable sections, as they were at one moment.
 #[derive(Clone, Default)]
 pub struct Snapshot {
     pub models: Entries,
     pub settings: Entries,
     pub metadata: Entries,
-    /// By model. Only etcd has any.
-    pub steps: Entries,
     /// From etcd, the [connection](Store::changes) and the revision at which it was read.
     pub revision: Option<(u64, i64)>,
     pub election: Option<Election>,

@@ -19,7 +19,7 @@ use tailcut_wire::vital;
 use tokio::sync::watch;
 use tokio::time::sleep;
 
-use super::api::{Entries, Entry, Lease, Put, STEP_KEYS, Section, Snapshot, Store};
+use super::api::{Entries, Entry, Lease, Put, Section, Snapshot, Store};
 use super::credentials::Credentials;
 use super::election::Election;
 use super::etcd_connection::{Connection, LARGEST_REPLY, TooLarge};
@@ -48,12 +48,6 @@ impl Etcd {
 
     fn key(&self, section: Section, key: &str) -> String {
         format!("/{}/{}/{key}", self.cluster, section.name())
-    }
-
-    /// How the keys of a [`Snapshot`]'s sections begin, and then those of its steps.
-    fn roots(&self) -> [String; 4] {
-        let [models, settings, metadata] = Snapshot::SECTIONS.map(|section| self.key(section, ""));
-        [models, settings, metadata, self.key(Section::Reports, STEP_KEYS)]
     }
 
     async fn run(&self, txn: Txn) -> Result<TxnResponse> {
@@ -150,7 +144,7 @@ impl Etcd {
     ) -> Result<Option<bool>> {
         let options =
             GetOptions::new().with_prefix().with_min_mod_revision(since.map_or(0, |it| it + 1));
-        let roots = self.roots();
+        let roots = Snapshot::SECTIONS.map(|section| self.key(section, ""));
         let gets = roots.iter().map(|root| (root.clone(), options.clone()));
         let generation = self.generation.load(Relaxed);
         let (replies, header) = self.get_each(&Vec::from_iter(gets)).await?;
@@ -165,16 +159,15 @@ impl Etcd {
             old.len() + new.keys().filter(|key| !old.contains_key(*key)).count()
                 == got.count() as usize
         };
-        let known = || snapshot.sections().into_iter().chain([&snapshot.steps]);
         if since
             .is_some_and(|since| revision < since || self.generation.load(Relaxed) != generation)
-            || since.is_some() && !read.iter().zip(known()).zip(&replies).all(is_whole)
+            || since.is_some() && !read.iter().zip(snapshot.sections()).zip(&replies).all(is_whole)
         {
             return Ok(None);
         }
         let mut has_changed = false;
-        let Snapshot { models, settings, metadata, steps, .. } = snapshot;
-        for (old, new) in [models, settings, metadata, steps].into_iter().zip(read) {
+        let Snapshot { models, settings, metadata, .. } = snapshot;
+        for (old, new) in [models, settings, metadata].into_iter().zip(read) {
             has_changed |= if since.is_some() { !new.is_empty() } else { *old != new };
             old.retain(|_, _| since.is_some());
             old.extend(new);
@@ -211,7 +204,8 @@ impl Etcd {
     }
 
     async fn follow_changes(&self, changes: &watch::Sender<u64>) -> Result<()> {
-        let mut watch = self.connection.watch(&self.roots()).await?;
+        let roots = Snapshot::SECTIONS.map(|section| self.key(section, ""));
+        let mut watch = self.connection.watch(&roots).await?;
         let generation = self.generation.fetch_add(1, Relaxed) + 1;
         loop {
             changes.send_replace(generation);

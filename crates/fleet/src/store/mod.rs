@@ -12,8 +12,8 @@ mod local_etcd;
 
 pub(crate) use address::full_location;
 pub use address::{Address, StoreArgs};
+pub(crate) use api::MOST_WRITES;
 pub use api::{Entries, Entry, Lease, Put, Section, Snapshot, Store};
-pub(crate) use api::{MOST_WRITES, STEP_KEYS};
 pub use credentials::Credentials;
 pub use election::Election;
 pub(crate) use etcd_connection::Forbidden;
