@@ -9,6 +9,7 @@ from fleets import DEMO_BUNDLE, SECOND, copy_of, wait_until
 from processes import with_descendants
 from test_commands import models
 from test_ledger_homes import stored
+from test_upgrade import PREVIOUS
 
 
 def answers(nodes) -> str:
@@ -65,3 +66,11 @@ def test_a_move_does_not_go_on_without_a_precedent_that_it_cannot_read(nodes):
     for _ in range(2):
         assert "its scores could change" in nodes.run(*move, check=False).stderr
     nodes.run(*move, "--refill")
+
+
+def test_a_deploy_ends_though_only_the_metadata_names_the_known_answers(nodes):
+    for bundle in [DEMO_BUNDLE, SECOND]:
+        nodes.run("deploy", bundle, program=PREVIOUS)
+    nodes.run("undeploy", "fashion/2")
+    nodes.run("deploy", SECOND, "--no-known-answers")
+    assert nodes.run("deploy", SECOND, check=False).returncode == 0

@@ -6,6 +6,9 @@ use tailcut_fleet::timing;
 use tailcut_objects::Local;
 use tailcut_runtime::{bare, recorder};
 
+/// Each follows another command that has changed the known answers meanwhile.
+const MOST_RETRIES: u32 = 3;
+
 #[derive(clap::Args)]
 #[group(skip)]
 pub struct Args {
@@ -48,6 +51,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     let (bundle, mut notes) = opened?;
     let described = timing::source::<bare::Args>(&args.deploy.bundle);
+    let mut retries = 0..MOST_RETRIES;
     loop {
         let (mut found, bundle) = (answers::find(&args.deploy, &bundle)?, bundle.clone());
         // With no answers to keep, that flag marks the version as needing none.
@@ -70,7 +74,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         };
         notes.drain(..).for_each(|note| eprintln!("note: {note}"));
         match deploy::run(&args.deploy, (bundle, &found), took, &described) {
-            Err(error) if error.is::<deploy::Overtaken>() => {}
+            Err(error) if error.is::<deploy::Overtaken>() && retries.next().is_some() => {}
             ended => return ended,
         }
     }
