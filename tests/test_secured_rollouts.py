@@ -280,6 +280,26 @@ def test_running_nodes_follow_no_order_of_a_replaced_token(tmp_path, images):
         assert "an admin token that was replaced" in str(fleet.status()["warnings"])
 
 
+def test_nodes_follow_an_earlier_token_that_was_chosen_again_during_a_break(tmp_path, images):
+    with ExitStack() as stack:
+        fleet = Secured(tmp_path, stack)
+        fleet.admin("deploy", SECOND)
+        replace_the_token(fleet)
+        first, token = fleet.admin_token, tmp_path / "admin-token"
+        fleet.admin_token = token.read_text().strip()
+        fleet.admin("rollout", "start", "2", "--hold-s=0")
+        with frozen(*(it["process"].pid for it in [*fleet.servers, fleet.frontend])):
+            fleet.etcd.kill()
+            fleet.etcd.wait()
+            fleet.start_etcd()
+            token.write_text(first + "\n")
+            fleet.admin_token = first
+            set_the_token(fleet)
+            fleet.admin("sync")
+        assert "rolled back 2 -> 1" in fleet.admin("rollout", "rollback")
+        wait_until(lambda: version_of_answer(fleet, images[:1]) == "1", "the rollback")
+
+
 def test_a_new_token_voids_no_order_that_was_lost_before(tmp_path):
     with ExitStack() as stack:
         fleet = Secured(tmp_path, stack)

@@ -13,11 +13,12 @@ pub struct ReplacedKeys {
 }
 
 impl ReplacedKeys {
-    /// Whether etcd has gone back to one, if it has this `key` now. With no break, an administrator has
-    /// chosen that token again.
+    /// Whether etcd has gone back to one, if it has this `key` now. An administrator has chosen that token
+    /// again if the key says so, which those of release 0.6 do not, or if there was no break.
     pub fn is_back(&mut self, key: &StoreKey, follows_a_break: bool) -> bool {
         let was_replaced = self.replaced.iter().any(|it| it.is_like(key));
-        self.is_back = was_replaced && (self.is_back || follows_a_break);
+        let is_chosen = self.latest.as_ref().is_some_and(|it| key.token_since > it.order);
+        self.is_back = was_replaced && !is_chosen && (self.is_back || follows_a_break);
         if !self.is_back {
             self.replaced.retain(|it| !it.is_like(key));
             let last = self.latest.replace(key.clone());
@@ -50,5 +51,18 @@ mod tests {
         {
             assert_eq!(keys.is_back(key, follows_a_break), is_back, "{at}");
         }
+    }
+
+    #[test]
+    fn a_token_that_is_chosen_again_counts_and_a_later_order_on_an_old_disk_does_not() {
+        let next = |last: &StoreKey, token| {
+            StoreKey::for_next_order(Some(last.clone()), Some(token)).unwrap()
+        };
+        let first = next(&StoreKey::for_next_order(None, Some("earliest")).unwrap(), "first");
+        let second = next(&first, "second");
+        let mut keys = ReplacedKeys::default();
+        assert!(!keys.is_back(&first, true) && !keys.is_back(&second, false));
+        assert!(keys.is_back(&next(&first.after(second.order), "first"), true));
+        assert!(!keys.is_back(&next(&second, "first"), true));
     }
 }

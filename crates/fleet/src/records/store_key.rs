@@ -33,6 +33,9 @@ pub struct StoreKey {
     /// Grows with every order, since one may bring back what was withdrawn. It keeps up with the
     /// clock, so that it also grows past those that a restored store has forgotten.
     pub order: u64,
+    /// The `order` at which this token took the place of another, or 0 if that is not known.
+    #[serde(default)]
+    pub token_since: u64,
     /// The last write put a lost order back, and no command has given one since.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_repair: bool,
@@ -47,12 +50,7 @@ impl StoreKey {
 
     /// For a store that gets its identity back after a wipe. Its orders go on from the `last`.
     pub fn of_store(id: StoreId, last: Option<&Self>) -> Self {
-        Self {
-            salt: id,
-            public: Vec::new(),
-            order: last.map_or(0, |it| it.order),
-            is_repair: false,
-        }
+        Self { salt: id, order: last.map_or(0, |it| it.order), ..Self::default() }
     }
 
     pub fn for_next_order(last: Option<Self>, admin_token: Option<&str>) -> Result<Self> {
@@ -73,7 +71,9 @@ impl StoreKey {
 
     pub fn with_token(&self, admin_token: Option<&str>) -> Result<Self> {
         let public = pair(&self.salt, admin_token)?.public_key().as_ref().to_vec();
-        Ok(Self { public, ..*self })
+        let is_change = !self.public.is_empty() && public != self.public;
+        let token_since = if is_change { self.order } else { self.token_since };
+        Ok(Self { public, token_since, ..*self })
     }
 
     pub fn id(&self) -> StoreId {
