@@ -287,10 +287,11 @@ def test_a_trial_of_a_backup_from_before_a_move_leaves_the_live_orders_alone(nod
     assert live.read_bytes() == before
 
 
-def clone_of_the_disk(nodes) -> str:
+def clone_of_the_disk(nodes, name="clone") -> str:
     keep_disk(nodes)
-    clone = Etcd(nodes.folder / "clone")
-    shutil.copytree(nodes.folder / "old-disk", clone.data)
+    clone = Etcd(nodes.folder / name)
+    clone.data.parent.mkdir()
+    (nodes.folder / "old-disk").rename(clone.data)
     return f"--store={nodes.enter_context(clone).address}"
 
 
@@ -300,6 +301,27 @@ def test_an_order_on_a_copy_of_etcds_disk_does_not_reach_the_live_fleet(nodes):
     for order in [["deploy", SECOND], ["undeploy", "fashion", "--force"]]:
         assert "a copy of its disk" in nodes.run(*order, on_clone, check=False).stderr
     assert ledger_of(nodes).read_bytes() == before
+
+
+def test_nor_does_one_on_a_second_copy(nodes):
+    stored(nodes, DEMO_BUNDLE)
+    ledger, on_first = ledger_of(nodes), clone_of_the_disk(nodes)
+    nodes.run("sync", "--restored", on_first)
+    nodes.run("deploy", SECOND, on_first)
+    before, on_second = ledger.read_bytes(), clone_of_the_disk(nodes, "second")
+    nodes.run("undeploy", "fashion", "--force", on_second, check=False)
+    assert ledger.read_bytes() == before
+    nodes.run("sync")
+
+
+def test_a_wiped_etcd_is_not_refilled_from_a_copy_of_its_disk(nodes):
+    stored(nodes, DEMO_BUNDLE)
+    on_clone = clone_of_the_disk(nodes)
+    nodes.run("deploy", SECOND)
+    nodes.run("sync", "--restored", on_clone)
+    wipe(nodes)
+    sync(nodes, "--from", choices(nodes)["the original"])
+    assert versions(nodes) == "12"
 
 
 def test_an_etcd_that_has_moved_with_its_disk_gets_its_orders_when_it_is_told_to(nodes):

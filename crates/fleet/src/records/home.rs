@@ -89,7 +89,8 @@ impl Reconciler<'_> {
 
     /// Whether our etcd is at an address of the one that these orders belong to, if those are known.
     async fn stands_in(&self, ledger: &Ledger, recorded: &Recorded) -> Result<Option<bool>> {
-        let owner = ledger.find(Alias::OnEtcd(recorded.owner().unwrap_or_default())).await?;
+        let store = recorded.orders().next().map(|it| it.store).unwrap_or_default();
+        let owner = ledger.last_seen(recorded.owner().unwrap_or_default(), store).await?;
         let theirs = owner.map(|it| it.addresses).filter(|it| !it.is_empty());
         Ok(theirs.map(|it| !it.is_disjoint(&self.store.addresses())))
     }
@@ -364,7 +365,7 @@ impl Reconciler<'_> {
         }
         let (whose, first) = match alias {
             Alias::Latest => ("a store on another cluster of etcd", ""),
-            Alias::OnEtcd(_) => ("a store that this etcd had before", "wipe etcd and "),
+            _ => ("a store that this etcd had before", "wipe etcd and "),
         };
         let at = other.addresses.first().filter(|_| store == other.store);
         let at = at.map(|it| format!(", at {it}")).unwrap_or_default();

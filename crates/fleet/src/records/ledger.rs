@@ -67,6 +67,8 @@ struct File {
 pub enum Alias {
     /// By etcd's cluster id, which is the same after a wipe if its flags are.
     OnEtcd(u64),
+    /// A store that began on a copy of another's disk, and so shares that one's cluster id.
+    OnCopiedDisk(StoreId),
     Latest,
 }
 
@@ -94,6 +96,17 @@ struct Signpost {
     /// Whose ledger that is, and the serial that an order would have had when this was left.
     #[serde(default)]
     since: Option<(StoreId, u64)>,
+}
+
+impl Sighting {
+    /// Another name for one etcd changes only where we reach it, and new members only what they advertise.
+    async fn is_elsewhere_than(&self, store: &dyn Store) -> bool {
+        let differ = |theirs: &BTreeSet<String>, ours: BTreeSet<String>| {
+            !theirs.is_empty() && !ours.is_empty() && theirs.is_disjoint(&ours)
+        };
+        differ(&self.addresses, store.addresses())
+            && differ(&self.advertised, store.advertised().await)
+    }
 }
 
 /// The ledger, as one reading of etcd may use it.
@@ -190,6 +203,9 @@ impl Ledger {
     pub fn alias_name(&self, alias: Alias) -> String {
         match alias {
             Alias::OnEtcd(cluster) => format!("orders.{}.etcd-{cluster:x}", self.fleet),
+            Alias::OnCopiedDisk(store) => {
+                format!("orders.{}.copy-{}", self.fleet, hex::encode(store))
+            }
             Alias::Latest => format!("orders.{}.latest", self.fleet),
         }
     }
@@ -283,20 +299,13 @@ impl Ledger {
         Ok(())
     }
 
-    /// Fails if our etcd runs on a copy of the owner's disk, which has the owner's cluster id. Another
-    /// name for one etcd changes only where we reach it, and new members only what they advertise.
+    /// Fails if our etcd runs on a copy of the owner's disk, which has the owner's cluster id.
     pub async fn check_not_cloned(&self, store: &dyn Store, id: StoreId) -> Result<()> {
         // A damaged alias is written anew by the next order.
-        let Ok(Some(seen)) = self.find(Alias::OnEtcd(self.etcd.cluster)).await else {
-            return Ok(());
-        };
-        let differ = |theirs: &BTreeSet<String>, ours: BTreeSet<String>| {
-            !theirs.is_empty() && !ours.is_empty() && theirs.is_disjoint(&ours)
-        };
+        let Ok(Some(seen)) = self.last_seen(self.etcd.cluster, id).await else { return Ok(()) };
         let is_clone = seen.store == id
             && self.claim.is_none_or(|it| it.at <= seen.at)
-            && differ(&seen.addresses, store.addresses())
-            && differ(&seen.advertised, store.advertised().await);
+            && seen.is_elsewhere_than(store).await;
         ensure!(
             !is_clone,
             LedgerError::Untrusted(format!(
@@ -436,6 +445,33 @@ impl Ledger {
         self.get(&self.alias_name(alias), |it| Checksum::FIELD.read::<Signed>(it)?.read()).await
     }
 
+    /// Where this store was on that cluster, or else the store that was.
+    pub async fn last_seen(&self, cluster: u64, store: StoreId) -> Result<Option<Sighting>> {
+        let seen = self.find(Alias::OnEtcd(cluster)).await?;
+        if seen.as_ref().is_none_or(|it| it.store == store) {
+            return Ok(seen);
+        }
+        Ok(self.find(Alias::OnCopiedDisk(store)).await?.or(seen))
+    }
+
+    /// A copy leaves its original's alias alone, since that etcd may be running.
+    async fn own_alias(&self, id: StoreId, store: &dyn Store) -> Result<Alias> {
+        let on_etcd = Alias::OnEtcd(self.etcd.cluster);
+        let is_originals = async {
+            let Some(seen) = self.find(on_etcd).await?.filter(|it| it.store != id) else {
+                return Ok(false);
+            };
+            let is_its_copy = self.copies().await?.since(seen.store, 0).contains(&id);
+            Ok(is_its_copy && seen.is_elsewhere_than(store).await)
+        };
+        match is_originals.await {
+            Ok(true) => Ok(Alias::OnCopiedDisk(id)),
+            Err(error) if LedgerError::is_outage(&error) => Err(error),
+            // A damaged alias is written anew.
+            _ => Ok(on_etcd),
+        }
+    }
+
     fn copies_name(&self) -> String {
         format!("orders.{}.copies", self.fleet)
     }
@@ -500,8 +536,9 @@ impl Ledger {
         let (election, at) = (self.etcd, key.clone().after(0).order - 1);
         let sighting = Sighting { store: key.id(), election, at, addresses, advertised };
         let json = Checksum::FIELD.write(&Signed::new(&sighting, signer)?)?;
+        let own = self.own_alias(key.id(), store).await?;
         self.call("write", async |files| {
-            for alias in [Alias::OnEtcd(election.cluster), Alias::Latest] {
+            for alias in [own, Alias::Latest] {
                 files.put(&self.alias_name(alias), json.clone().into()).await?;
             }
             Ok(())
