@@ -1,5 +1,7 @@
 """A node starts without the bundle store if another has found that etcd lacks no order."""
 
+import time
+
 from fleets import wait_until
 from open_bugs import final_check, open_bug
 from test_lost_orders import keep_disk, on_etcd, put_disk_back, without_bundle_store
@@ -43,6 +45,32 @@ def test_a_check_on_an_old_disk_lets_no_node_start(nodes):
     put_disk_back(nodes)
     with without_bundle_store(nodes):
         assert has_waited(nodes)
+
+
+def restore_a_backup_that_lacks_an_order(nodes):
+    """With etcd's own cluster token, so that only its terms begin again."""
+    stop_a_fleet_that_has_checked_etcd(nodes)
+    # The backup is older than two nodes' clocks may differ.
+    time.sleep(3)
+    nodes.etcd.back_up()
+    nodes.run("undeploy", "fashion", "--force")
+    nodes.etcd.lose_data()
+
+
+def test_a_check_in_a_backup_lets_no_node_start_when_its_term_comes_again(nodes):
+    restore_a_backup_that_lacks_an_order(nodes)
+    restart(nodes.etcd)
+    with without_bundle_store(nodes):
+        assert has_waited(nodes)
+
+
+@open_bug(
+    "a backup that is restored with its old cluster token passes for an etcd that never stopped"
+)
+def test_nor_does_one_start_in_a_restored_backups_first_term(nodes):
+    restore_a_backup_that_lacks_an_order(nodes)
+    with without_bundle_store(nodes):
+        final_check(has_waited(nodes), "it serves")
 
 
 @open_bug("a restart of etcd looks like an old disk, and only the bundle store tells them apart")

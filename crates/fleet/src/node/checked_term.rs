@@ -1,6 +1,7 @@
 //! A note in etcd that it lacks no order of the ledger, so that a node can start while the bundle store is down.
 //!
-//! To lose an order takes a new term, and an old disk has only the notes of earlier ones.
+//! To lose an order takes a new term, and an old disk has only the notes of earlier ones. A restored
+//! backup counts its terms from the start again, so a note also has a [mark](Store::run_mark) of etcd's run.
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
@@ -8,6 +9,15 @@ use serde::{Deserialize, Serialize};
 use crate::records::checksum::Checksum;
 use crate::records::{Contents, Kind, StoreId};
 use crate::store::{Lease, Section, Store};
+
+/// Between two nodes' marks of one run. A node whose clock is further off waits for the ledger.
+const MARKS_DIFFER_BY_MS: u64 = 2000;
+
+#[derive(Serialize, Deserialize)]
+struct Note {
+    checked: CheckedTerm,
+    run_mark: u64,
+}
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct CheckedTerm {
@@ -41,14 +51,17 @@ impl CheckedTerm {
     pub async fn is_noted(self, store: &dyn Store) -> Result<bool> {
         let keys = [Kind::Server, Kind::Frontend].map(key);
         let notes = store.get_all(&keys.each_ref().map(|it| (Section::Reports, &**it))).await?;
-        let mut notes = notes.iter().flatten().filter_map(|it| Checksum::FIELD.read::<Self>(it));
-        Ok(notes.any(|it| it.covers(self)))
+        let mut notes = notes.iter().flatten().filter_map(|it| Checksum::FIELD.read::<Note>(it));
+        let mark = store.run_mark().await?;
+        Ok(notes
+            .any(|it| it.checked.covers(self) && it.run_mark.abs_diff(mark) <= MARKS_DIFFER_BY_MS))
     }
 
     pub async fn note(self, store: &dyn Store, by: Kind) -> Result<()> {
         if self.is_noted(store).await? {
             return Ok(());
         }
-        store.put(Section::Reports, &key(by), &Checksum::FIELD.write(&self)?, Lease::NONE).await
+        let note = Note { checked: self, run_mark: store.run_mark().await? };
+        store.put(Section::Reports, &key(by), &Checksum::FIELD.write(&note)?, Lease::NONE).await
     }
 }

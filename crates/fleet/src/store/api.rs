@@ -200,6 +200,12 @@ pub trait Store: Send + Sync {
         BTreeSet::new()
     }
 
+    /// A time in Unix milliseconds that stays the same, to about a second, until etcd restarts or changes
+    /// its leader. It then moves on by as long as has passed since it last did. No backup holds it.
+    async fn run_mark(&self) -> Result<u64> {
+        Ok(0)
+    }
+
     /// What gives us the right to write, if nodes that can read lack it.
     fn admin_token(&self) -> Option<&str> {
         None

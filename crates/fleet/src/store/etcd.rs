@@ -7,13 +7,13 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use async_trait::async_trait;
 use etcd_client::{
-    Client, Compare, CompareOp, EventType, GetOptions, GetResponse, KeyValue, KvClient, PutOptions,
-    ResponseHeader, Txn, TxnOp, TxnOpResponse, TxnResponse,
+    Client, Compare, CompareOp, EventType, GetOptions, GetResponse, KeyValue, KvClient,
+    LeaseGrantOptions, PutOptions, ResponseHeader, Txn, TxnOp, TxnOpResponse, TxnResponse,
 };
 use tailcut_wire::vital;
 use tokio::sync::watch;
@@ -349,6 +349,25 @@ impl Store for Etcd {
 
     async fn advertised(&self) -> BTreeSet<String> {
         self.connection.members().await.into_iter().collect()
+    }
+
+    /// When a lease will end that nobody renews. Each new leader gives it its whole time again.
+    async fn run_mark(&self) -> Result<u64> {
+        const LEASE: i64 = i64::from_be_bytes(*b"tailcut\0");
+        const TEN_YEARS_S: i64 = 10 * 365 * 24 * 3600;
+        let ask = |mut client: Client| async move {
+            let left = client.lease_time_to_live(LEASE, None).await?;
+            if left.ttl() > 0 {
+                return Ok(left);
+            }
+            // It fails if another node has just done the same.
+            let named = LeaseGrantOptions::new().with_id(LEASE);
+            let _ = client.lease_grant(TEN_YEARS_S, Some(named)).await;
+            client.lease_time_to_live(LEASE, None).await
+        };
+        let left_s = u64::try_from(self.connection.call(ask).await?.ttl());
+        let left_s = left_s.context("etcd has granted no lease")?;
+        Ok(SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64 + 1000 * left_s)
     }
 
     fn admin_token(&self) -> Option<&str> {
