@@ -278,6 +278,7 @@ def test_running_nodes_follow_no_order_of_a_replaced_token(tmp_path, images):
         wait_until(lambda: not rollout_of(fleet), "its steps")
         assert version_of_answer(fleet, images[:1]) == "2"
         assert "an admin token that was replaced" in str(fleet.status()["warnings"])
+        assert "follows no order" in fleet.run(TAILCUT, "status", "--check", *OPERATOR).stderr
 
 
 def test_nodes_follow_an_earlier_token_that_was_chosen_again_during_a_break(tmp_path, images):

@@ -6,7 +6,7 @@
 
 **Cause.** A node took any known key after a break for an old disk's.
 
-**Fix.** The store's key says at which order its token came into use. One that came after the last order that the node saw is a choice. The key's own `order` would not do, since an order with the old token on an old disk raises that too.
+**Fix.** The store's key says at which order its token came into use. One that came after the last order that the node saw is a choice. The key's own `order` would not do, since an order with the old token on an old disk raises that too. `status --check` now fails while a node follows no order.
 
 **Test.** `test_nodes_follow_an_earlier_token_that_was_chosen_again_during_a_break`, and one in `node/trust.rs`.
 

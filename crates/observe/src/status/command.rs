@@ -110,7 +110,9 @@ async fn show(args: Args) -> Result<()> {
 
 fn fault(status: &Status, traffic: &Traffic) -> Option<String> {
     let unready = status.nodes.iter().find(|it| it.joining || it.unreached);
+    let refusing = status.nodes.iter().find(|it| it.refuses_key);
     let faults = [
+        refusing.map(|it| format!("{} follows no order", it.member.name)),
         status.models.is_empty().then(|| "no model is deployed".into()),
         status.outage(),
         status.is_damaged.then(|| "the store is damaged".into()),
