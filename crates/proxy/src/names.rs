@@ -3,17 +3,20 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::{IpAddr, SocketAddr};
+use std::pin::pin;
 use std::str::FromStr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures::future::join_all;
+use futures::{FutureExt, StreamExt, stream};
 use hyper::Uri;
-use tokio::net::lookup_host;
 use tokio::time::{sleep, timeout};
 
 const LOOK_UP_EVERY: Duration = Duration::from_secs(2);
+/// For a look-up that nothing else waits for.
+const PATIENCE: Duration = Duration::from_secs(30);
 /// Between two look-ups. With many hosts, each is looked up less often.
 const LEAST_GAP: Duration = Duration::from_millis(50);
 
@@ -51,7 +54,7 @@ pub struct Names<R> {
 
 /// Asks the system's resolver, on another thread.
 pub async fn resolve(host: String) -> io::Result<BTreeSet<IpAddr>> {
-    Ok(lookup_host((host, 0)).await?.map(|address| address.ip()).collect())
+    Ok(tailcut_secure::look_up(&host, 0).await?.iter().map(SocketAddr::ip).collect())
 }
 
 impl<R, F> Names<R>
@@ -61,19 +64,27 @@ where
 {
     pub async fn look_up(names: Vec<Name>, resolve: R) -> Self {
         let mut hosts = BTreeMap::from_iter(names.iter().map(|name| (name.host.clone(), None)));
-        join_all(hosts.iter_mut().map(|(host, known)| refresh(host, known, &resolve))).await;
+        let found = hosts.keys().map(|host| within(LOOK_UP_EVERY, resolve(host.clone())));
+        let found = join_all(found).await;
+        for ((host, known), found) in hosts.iter_mut().zip(found) {
+            refresh(host, known, found);
+        }
         Self { names, hosts, resolve }
     }
 
     /// Hosts take turns. Hundreds of look-ups at once, from every proxy on a machine, would keep
-    /// its cores from the requests for longer than their deadline.
+    /// its cores from the requests for longer than their deadline. But none waits for the one before to end.
     pub async fn follow(mut self, changed: impl Fn(Found)) {
         let hosts = self.hosts.keys().filter(|host| host.parse::<IpAddr>().is_err());
         let hosts = Vec::from_iter(hosts.cloned());
-        for host in hosts.iter().cycle() {
-            sleep((LOOK_UP_EVERY / hosts.len() as u32).max(LEAST_GAP)).await;
-            let known = self.hosts.get_mut(host).expect("it came from there");
-            if refresh(host, known, &self.resolve).await {
+        let gap = (LOOK_UP_EVERY / hosts.len().max(1) as u32).max(LEAST_GAP);
+        let turns = stream::iter(hosts.into_iter().cycle()).then(|it| sleep(gap).map(|()| it));
+        let resolve = &self.resolve;
+        let ask = |host: String| within(PATIENCE, resolve(host.clone())).map(|found| (host, found));
+        let mut answers = pin!(turns.map(ask).buffer_unordered(usize::MAX));
+        while let Some((host, found)) = answers.next().await {
+            let known = self.hosts.get_mut(&host).expect("it came from there");
+            if refresh(&host, known, found) {
                 changed(self.found());
             }
         }
@@ -90,15 +101,18 @@ where
     }
 }
 
+async fn within<T>(most: Duration, look_up: impl Future<Output = io::Result<T>>) -> io::Result<T> {
+    timeout(most, look_up).await?
+}
+
 /// Returns whether the addresses have changed. A host that fails keeps them, since frontends may
 /// well outlive their name server.
-async fn refresh<F: Future<Output = io::Result<BTreeSet<IpAddr>>>>(
+fn refresh(
     host: &str,
     known: &mut Option<BTreeSet<IpAddr>>,
-    resolve: &impl Fn(String) -> F,
+    found: io::Result<BTreeSet<IpAddr>>,
 ) -> bool {
-    let found = timeout(LOOK_UP_EVERY, resolve(host.into())).await;
-    match found.unwrap_or_else(|late| Err(late.into())) {
+    match found {
         Ok(found) => return known.replace(found) != *known,
         Err(error) if known.is_none() => {
             tracing::warn!("`{host}` has no address yet: {error}");

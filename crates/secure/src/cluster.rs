@@ -21,6 +21,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::Stream;
 use crate::certificates::{authorities, follow, identity, member, provider};
+use crate::names::addresses_of;
 use crate::reload::Reloading;
 
 /// Every server's certificate has this name, and no other member's does. It says what the holder
@@ -39,7 +40,7 @@ impl Dialer {
 
     /// A peer that is not one of our servers gives [`io::ErrorKind::InvalidData`].
     pub async fn dial(&self, address: &str) -> io::Result<Stream> {
-        let socket = TcpStream::connect(address).await?;
+        let socket = TcpStream::connect(&*addresses_of(address).await?).await?;
         let Some(config) = &self.0 else { return Ok(socket.into_std()?.into()) };
         socket.set_nodelay(true)?;
         let handshake = TlsConnector::from(config.get().clone()).connect(server_name(), socket);

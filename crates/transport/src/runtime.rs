@@ -17,7 +17,7 @@ use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::{JoinError, JoinHandle};
 
-/// For blocking work, such as encoding a parity query or looking up a name.
+/// For blocking work, such as encoding a parity query.
 const MOST_SPARE_THREADS: usize = 8;
 
 /// A task that another thread wakes has a queue of its own, where its timer cannot reach it. While this
