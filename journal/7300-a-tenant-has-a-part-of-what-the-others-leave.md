@@ -23,4 +23,6 @@ The first three rows are unit tests. The tenant that came first is refused its n
 
 **Cost.** With tokens, a lone tenant's small bodies have 70 MiB where they had 80. The quarter for small bodies is no longer fixed: other tenants' large bodies may take part of it, though never all. Each request looks its tenant up a few times under a lock that only the serving thread takes.
 
+**Since then** the quarter has been restored, which changes the table ([7652](bugs/7652-large-uploads-took-the-small-bodies-quarter.md)).
+
 **Left.** A body of over 7.5 to 15 MiB can be refused beside a tenant whose uploads have stalled, until those time out. Many tenants that flood together leave little room. A proxy takes each token for a tenant, and its two threads for decompressing are shared.

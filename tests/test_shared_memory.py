@@ -49,3 +49,16 @@ def test_unread_responses_leave_a_proxy_room_for_small_queries(enlarging):  # no
             statuses.append(reader.recv(len("HTTP/1.1 200"))[-3:])
         assert request(proxy, "/v2/models/m/infer", batch_of(1, "scores"))[0] == 200
         assert statuses == [b"200", b"429"]
+
+
+def test_a_proxy_that_is_full_of_bodies_keeps_the_answers_to_them(enlarging):  # noqa: F811
+    body = batch_of(4, "large", binary_data_output=True)
+    with running_proxy([enlarging.http], "--read-timeout-ms=600000") as proxy, ExitStack() as stack:
+        uploads = [stack.enter_context(connect(proxy.http)) for _ in range(40)]
+        for upload in uploads:
+            with suppress(OSError):
+                upload.sendall(head(ANN, 2 << 20) + bytes((2 << 20) - 1))
+        assert read_response(select(uploads, [], [], PATIENCE_S)[0][0])[0] == 429
+        caller = stack.enter_context(connect(proxy.http))
+        caller.sendall(head(ANN, len(body), "/v2/models/m/infer") + body)
+        assert caller.recv(len("HTTP/1.1 200"))[-3:] == b"200"

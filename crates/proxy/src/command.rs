@@ -151,12 +151,13 @@ async fn serve(args: Args) -> Result<()> {
             _ = tokio::io::copy(&mut stdin, &mut nowhere), if args.until_stdin_ends => {}
         }
     };
-    let memory = TenantMemory::new(Memory::of_process(&limits), []);
+    let [memory, response_memory] = Memory::with_twin(&limits).map(|it| TenantMemory::new(it, []));
     let (tokens, refusals) = (Tokens::new(client.clone()), Arc::default());
     let proxy = Arc::new(Proxy {
         limits,
         is_exposed: needs_tokens,
         memory,
+        response_memory,
         gate: gate.clone(),
         client,
         tokens,

@@ -19,6 +19,7 @@ use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::task::AbortHandle;
 
 use crate::deadlines::KnownDeadlines;
+use crate::incoming::{Inbox, Incoming};
 use crate::link::{self, Dialing, Outgoing, Relayed, Request};
 use crate::names::Found;
 
@@ -42,8 +43,8 @@ fn is_no_reply(error: &io::Error) -> bool {
 pub struct Driver {
     state: Mutex<State>,
     last_call: AtomicU64,
-    /// Whose memory the response to each call that waits will take.
-    payers: Mutex<HashMap<CallId, Arc<Memory>>>,
+    /// One for each call that waits.
+    inboxes: Mutex<HashMap<CallId, Inbox>>,
     /// The core may want its next tick at another time.
     has_changed: Notify,
     dialing: Arc<Dialing>,
@@ -70,7 +71,7 @@ struct Waiting<'a>(&'a Arc<Driver>, CallId);
 
 impl Drop for Waiting<'_> {
     fn drop(&mut self) {
-        self.0.payers.lock().unwrap().remove(&self.1);
+        self.0.inboxes.lock().unwrap().remove(&self.1);
         self.0.tell(Event::HungUp(self.1));
     }
 }
@@ -80,11 +81,11 @@ impl Driver {
     pub fn start(config: Config, dialing: Arc<Dialing>, gate: Arc<Gate>) -> io::Result<Arc<Self>> {
         let (frontends, links, troubles, deadlines) = Default::default();
         let state = State { core: Client::new(config), frontends, links, troubles, deadlines };
-        let (last_call, payers, has_changed) = Default::default();
+        let (last_call, inboxes, has_changed) = Default::default();
         let driver = Arc::new(Self {
             state: Mutex::new(state),
             last_call,
-            payers,
+            inboxes,
             has_changed,
             dialing,
             gate,
@@ -128,12 +129,12 @@ impl Driver {
         let due = arrived + timeout.unwrap_or_else(|| self.gate.deadline());
         let (request, arrived) = (Arc::new(Request { head, body, due }), now() - arrived.elapsed());
         let (caller, outcome) = oneshot::channel();
-        self.payers.lock().unwrap().extend(payer.map(|it| (id, it)));
+        self.inboxes.lock().unwrap().extend(payer.map(|it| (id, Inbox::new(it))));
         self.tell(Event::Call { id, caller, request: Arc::downgrade(&request), arrived, timeout });
         let waiting = Waiting(self, id);
         let outcome = outcome.await.expect("the core ends every call");
         std::mem::forget(waiting);
-        self.payers.lock().unwrap().remove(&id);
+        self.inboxes.lock().unwrap().remove(&id);
         outcome
     }
 
@@ -226,7 +227,8 @@ impl Driver {
             let hear = |head, body| self.hear(link, &address, head, body);
             let receiving =
                 |id, left| self.tell(Event::Receiving { link, id, ends_at: now() + left });
-            let payer = |id| self.payers.lock().unwrap().get(&id).cloned();
+            let answer =
+                |id, length| Incoming::answer(length, self.inboxes.lock().unwrap().get_mut(&id));
             let ended = link::run(
                 &self.dialing,
                 &address,
@@ -234,7 +236,7 @@ impl Driver {
                 outgoing,
                 hear,
                 receiving,
-                payer,
+                answer,
             )
             .await;
             let Err(error) = ended else { return };

@@ -14,8 +14,7 @@ use tailcut_core::client::{CallId, FromClient, FromFrontend, Payload, Reply};
 use tailcut_core::frontend::Refusal;
 use tailcut_secure::CallerTls;
 use tailcut_transport::Io;
-use tailcut_transport::error::Error;
-use tailcut_transport::memory::Memory;
+use tailcut_transport::error::{Error, Reason};
 use tailcut_transport::relay::{
     self, CHECKSUMS, FromProxy, MARKS, Message, NEEDS_TOKENS, PIECES, PROTOCOL, Pace, Part, Reader,
     RequestHead, ResponseHead, ToProxy, malformed,
@@ -75,7 +74,7 @@ impl Dialing {
 }
 
 /// Runs until the connection fails. `receiving` is told how much longer a long response should take.
-/// `payer` gives the memory that a call's response counts against.
+/// `answer` gives the place for a call's response of some length.
 pub async fn run(
     dialing: &Arc<Dialing>,
     address: &str,
@@ -83,7 +82,7 @@ pub async fn run(
     outgoing: UnboundedReceiver<Outgoing>,
     hear: impl Fn(ToProxy, Result<Bytes, Error>) -> io::Result<()>,
     receiving: impl Fn(CallId, Duration),
-    payer: impl Fn(CallId) -> Option<Arc<Memory>>,
+    answer: impl Fn(CallId, usize) -> Incoming,
 ) -> io::Result<()> {
     let socket = TcpStream::connect(address).await?;
     let fd = socket.as_fd().try_clone_to_owned()?;
@@ -106,7 +105,7 @@ pub async fn run(
                 Part::Head(head, 0) => hear(head, Ok(Bytes::new()))?,
                 Part::Head(head, length) => {
                     let body = match head {
-                        ToProxy::Response { id, .. } => Incoming::answer(length, payer(CallId(id))),
+                        ToProxy::Response { id, .. } => answer(CallId(id), length),
                         _ => Incoming::uncounted(length),
                     };
                     unfinished.push((head, body));
@@ -245,6 +244,10 @@ pub fn decode(
             let refusal = [Refusal::Overloaded, Refusal::Unavailable, Refusal::Deadline]
                 .into_iter()
                 .find(|refusal| headers.get("reason").is_some_and(|it| it == refusal.reason()));
+            // The response that replaced this one is still coming, so the call must wait for that.
+            let lost = Reason::Refused(Refusal::Unavailable);
+            let is_replaced = body.as_ref().is_err_and(|it| it.reason == lost);
+            let refusal = refusal.or(is_replaced.then_some(Refusal::Unavailable));
             let is_unknown = (headers.get("reason"))
                 .is_some_and(|reason| reason == "unknown_model" || reason == "unknown_version");
             let (body, no_room) =

@@ -55,6 +55,9 @@ pub struct Proxy {
     /// It listens beyond loopback, and has not been told that this is safe.
     pub is_exposed: bool,
     pub memory: TenantMemory,
+    /// We cannot tell how long a response will be. If bodies could take its room, a proxy that is full
+    /// of them would throw away their answers.
+    pub response_memory: TenantMemory,
     pub gate: Arc<Gate>,
     pub client: Arc<Driver>,
     pub hidden_timeouts: HiddenTimeouts,
@@ -217,10 +220,10 @@ impl Proxy {
         self.check_token_again(&head, &origin);
         // It is for the whole stream, and the caller's library keeps it.
         head.headers.remove("grpc-timeout");
-        let (reader, head) = (
-            Reader::new(&head.headers, body, origin, self.limits, self.memory_of(&head.headers)),
-            Arc::new(head),
-        );
+        let head = Arc::new(head);
+        let (this, own_head) = (self.clone(), head.clone());
+        let memory = move || this.memory_of(&own_head.headers);
+        let reader = Reader::new(&head.headers, body, origin, self.limits, memory);
         let answer = move |message| self.clone().exchange(head.clone(), message);
         Ok(grpc::stream::serve(reader, answer, revoked, |_| {}))
     }
@@ -263,7 +266,7 @@ impl Proxy {
         }
         let request = (RequestHead::new(protocol, head), body);
         timeout.inspect(|&timeout| origin.due.set(origin.arrived + timeout));
-        let memory = Some(self.memory_of(&head.headers));
+        let memory = Some(self.response_memory.of(self.tokens.holder(&head.headers)));
         let reply = self.client.call(request, origin.arrived, timeout, memory).await;
         self.check_token_again(head, origin);
         let Reply { frontend, mut response } = reply.map_err(|error| origin.due.explain(error))?;

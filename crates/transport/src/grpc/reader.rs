@@ -37,7 +37,8 @@ pub struct Reader<B> {
     encoding: Encoding,
     waker: Arc<ArrivalWaker>,
     limits: Limits,
-    memory: Arc<Memory>,
+    /// It is asked for each message, since a proxy may learn only later whose the stream is.
+    memory: Box<dyn Fn() -> Arc<Memory> + Send + Sync>,
     /// Taken from the body, and not yet part of a message.
     buffer: BytesMut,
     lease: Lease,
@@ -74,7 +75,7 @@ impl<B: RequestBody> Reader<B> {
         body: B,
         origin: Origin,
         limits: Limits,
-        memory: Arc<Memory>,
+        memory: impl Fn() -> Arc<Memory> + Send + Sync + 'static,
     ) -> Self {
         origin.connection.as_ref().inspect(|it| it.state().is_shared = true);
         let (connection, first_arrival) = (origin.connection, Mutex::new(Some(origin.arrived)));
@@ -85,15 +86,15 @@ impl<B: RequestBody> Reader<B> {
             waker: Arc::new(ArrivalWaker { connection, first_arrival, task: AtomicWaker::new() }),
             limits,
             buffer: BytesMut::new(),
-            lease: memory.lease(),
-            memory,
+            lease: memory().lease(),
+            memory: Box::new(memory),
             arrival: Arrival::at(origin.arrived),
             has_ended: false,
         }
     }
 
-    pub(super) fn memory(&self) -> &Memory {
-        &self.memory
+    pub(super) fn memory(&self) -> Arc<Memory> {
+        (self.memory)()
     }
 
     pub(super) fn patience(&self) -> Duration {
@@ -165,14 +166,14 @@ impl<B: RequestBody> Reader<B> {
                 if is_large || self.buffer.len() < self.next_length() {
                     self.buffer = BytesMut::from(&self.buffer[..]);
                 }
-                self.lease = self.memory.lease();
+                self.lease = self.memory().lease();
                 // What follows it still counts in the connection's window.
-                return Ok((self.id_of(&message), self.memory.hold(message)));
+                return Ok((self.id_of(&message), self.memory().hold(message)));
             } else if let Err(no_room) = self.count_buffer() {
                 let start = std::mem::take(&mut self.buffer).freeze();
                 let (id, left) = (self.id_of(&start), length - start.len());
                 drop(start);
-                self.lease = self.memory.lease();
+                self.lease = self.memory().lease();
                 self.skip(left).await?;
                 return Ok((id, Err(no_room)));
             }
@@ -279,7 +280,8 @@ mod tests {
         let body = Full::new(Bytes::from(crate::grpc::framed(&message).repeat(BACKLOG)));
         let flags = Limits::augment_args(Command::new("test")).get_matches_from(["test"]);
         let limits = Limits::from_arg_matches(&flags).unwrap();
-        let mut reader = Reader::new(&HeaderMap::new(), body, origin, limits, memory);
+        let mut reader =
+            Reader::new(&HeaderMap::new(), body, origin, limits, move || memory.clone());
         let mut passed = 0;
         while let Some(Ok(Some((_, rest)))) = reader.next().now_or_never() {
             (passed, reader) = (passed + 1, rest);

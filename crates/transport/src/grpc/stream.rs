@@ -220,7 +220,7 @@ mod tests {
             body,
             Origin::relayed(Instant::now(), Default::default()),
             limits,
-            memory,
+            move || memory.clone(),
         )
     }
 

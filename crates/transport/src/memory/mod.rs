@@ -7,9 +7,9 @@ pub(crate) mod account;
 pub(crate) mod budget;
 mod tenants;
 
-use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock, Weak};
 
 use bytes::Bytes;
 
@@ -21,18 +21,23 @@ use crate::{Limits, shortage};
 /// Bodies above this may not use the last quarter of the memory, so that a flood of large
 /// uploads cannot shut out ordinary queries.
 pub const SMALL_BYTES: usize = 256 << 10;
-/// A tenant may have one in so many parts of the memory, whatever else fills the process.
+/// A tenant may have one in so many parts of the memory, whatever else fills the process. Its large
+/// things leave up to so much for another's.
 const SMALL_HOLDING_PARTS: usize = 8;
 
 pub struct Memory {
     held: AtomicUsize,
+    /// So much of that is in things of over [`SMALL_BYTES`].
+    large: AtomicUsize,
     limit: usize,
     /// For a tenant's part, all of the memory, which counts the same bytes.
     whole: Option<Arc<Memory>>,
     /// Held under other limits: by connections, and by photos that are being decoded.
-    pub(crate) others: AtomicUsize,
+    pub(crate) others: Arc<AtomicUsize>,
     /// Nothing large is taken on that would bring all of those and the bodies to more than this.
     process_limit: usize,
+    /// A [second memory](Self::with_twin) under that limit.
+    twin: OnceLock<Weak<Memory>>,
 }
 
 /// Bytes that have a limit of their own, and count towards the process's until this is dropped.
@@ -42,6 +47,8 @@ pub struct OtherLease(Arc<Memory>, usize);
 pub struct Lease {
     memory: Arc<Memory>,
     bytes: usize,
+    /// So many of them count as large.
+    large: usize,
     /// Of the connection that took it, which need not count these bytes again.
     account: Option<&'static Account>,
 }
@@ -61,13 +68,25 @@ impl Memory {
         Self::within(limits.max_buffered_bytes(), None, limits.process_bytes())
     }
 
+    /// Two of the full size, which share the process's limit. Connections count at the first.
+    pub fn with_twin(limits: &Limits) -> [Arc<Self>; 2] {
+        let first = Self::of_process(limits);
+        let (limit, process_limit, others) =
+            (first.limit, first.process_limit, first.others.clone());
+        let (held, large, twin) = (0.into(), 0.into(), Arc::downgrade(&first).into());
+        let second =
+            Arc::new(Self { held, large, limit, whole: None, others, process_limit, twin });
+        first.twin.get_or_init(|| Arc::downgrade(&second));
+        [first, second]
+    }
+
     fn part(self: &Arc<Self>, limit: usize) -> Arc<Self> {
         Self::within(limit, Some(self.clone()), usize::MAX)
     }
 
     fn within(limit: usize, whole: Option<Arc<Self>>, process_limit: usize) -> Arc<Self> {
-        let (held, others) = Default::default();
-        Arc::new(Self { held, limit, whole, others, process_limit })
+        let (held, large, others, twin) = Default::default();
+        Arc::new(Self { held, large, limit, whole, others, process_limit, twin })
     }
 
     pub fn lease_other(self: &Arc<Self>, bytes: usize) -> Option<OtherLease> {
@@ -82,16 +101,17 @@ impl Memory {
     }
 
     fn left_in_process(&self) -> usize {
-        self.process_limit.saturating_sub(self.held.load(Relaxed) + self.others.load(Relaxed))
+        let twin = self.twin.get().and_then(Weak::upgrade).map_or(0, |it| it.held());
+        self.process_limit.saturating_sub(self.held() + twin + self.others.load(Relaxed))
     }
 
     pub fn lease(self: &Arc<Self>) -> Lease {
-        Lease { memory: self.clone(), bytes: 0, account: Account::current() }
+        Lease { memory: self.clone(), bytes: 0, large: 0, account: Account::current() }
     }
 
     /// For bytes that their connection's account counts as well.
     pub fn second_lease(self: &Arc<Self>) -> Lease {
-        Lease { memory: self.clone(), bytes: 0, account: None }
+        Lease { memory: self.clone(), bytes: 0, large: 0, account: None }
     }
 
     /// Counts `bytes` for as long as they live: a worker, a job or a group may outlast their request.
@@ -114,7 +134,7 @@ impl Memory {
 
     /// The most that it may hold while no other tenant holds any, in small things or in large ones.
     pub fn most_alone(&self, is_small: bool) -> usize {
-        self.most_beside(0, is_small)
+        self.most_beside(0, is_small).min(if is_small { usize::MAX } else { self.most_large(0) })
     }
 
     /// The same beside what the others hold now.
@@ -131,10 +151,24 @@ impl Memory {
         }
     }
 
-    /// For memory that is waited for, and so is not short when it is full.
+    /// The most that its large things may take beside those of the `others`. All of them together stop
+    /// at three quarters of the whole, so a tenant leaves some of that.
+    fn most_large(&self, others: usize) -> usize {
+        let Some(whole) = &self.whole else { return self.limit / 4 * 3 };
+        let left = whole.most_large(0).saturating_sub(others);
+        left - (left / 4).min(whole.limit / SMALL_HOLDING_PARTS)
+    }
+
+    /// For memory that is waited for, and so is not short when it is full. No quarter of it is kept.
     pub fn try_lease(self: &Arc<Self>, bytes: usize, is_small: bool) -> Option<Lease> {
-        let lease = || Lease { memory: self.clone(), bytes, account: None };
+        let lease = || Lease { memory: self.clone(), bytes, large: 0, account: None };
         (bytes == 0 || self.try_take(bytes, is_small)).then(lease)
+    }
+
+    fn has_room_for_large(&self, bytes: usize) -> bool {
+        let own = self.large.load(Relaxed);
+        let others = self.whole.as_ref().map_or(0, |it| it.large.load(Relaxed).saturating_sub(own));
+        bytes == 0 || own + bytes <= self.most_large(others)
     }
 
     fn try_take(&self, bytes: usize, is_small: bool) -> bool {
@@ -153,9 +187,10 @@ impl Memory {
         fits_the_whole
     }
 
-    fn take(&self, bytes: usize, is_small: bool) -> Result<(), Error> {
+    /// With these `bytes`, so many more count as `large`.
+    fn take(&self, bytes: usize, large: usize) -> Result<(), Error> {
         self.and_whole().for_each(|it| shortage::note(it.held() + bytes, it.limit));
-        if self.try_take(bytes, is_small) {
+        if self.has_room_for_large(large) && self.try_take(bytes, large == 0) {
             return Ok(());
         }
         let (whose, flag) = match &self.whole {
@@ -182,7 +217,7 @@ impl Lease {
 
     pub fn grow_to(&mut self, bytes: usize) -> Result<(), Error> {
         let Some(more @ 1..) = bytes.checked_sub(self.bytes) else { return Ok(()) };
-        self.memory.take(more, bytes <= SMALL_BYTES)?;
+        self.memory.take(more, if bytes > SMALL_BYTES { bytes - self.large } else { 0 })?;
         self.add(more);
         Ok(())
     }
@@ -190,27 +225,33 @@ impl Lease {
     /// Gives up to so many of its bytes a lease of their own.
     pub fn split_off(&mut self, bytes: usize) -> Self {
         let bytes = bytes.min(self.bytes);
-        self.bytes -= bytes;
-        Self { memory: self.memory.clone(), bytes, account: self.account }
+        let large = bytes.min(self.large);
+        (self.bytes, self.large) = (self.bytes - bytes, self.large - large);
+        Self { memory: self.memory.clone(), bytes, large, account: self.account }
     }
 
     /// Takes back all that a `part` has, which was [split off](Self::split_off) from it.
     pub fn take_back(&mut self, part: &mut Self) {
         self.bytes += std::mem::take(&mut part.bytes);
+        self.large += std::mem::take(&mut part.large);
     }
 
     /// Fails for a body that would find no room even alone, and so is not worth sending again.
     pub fn could_hold(&self, bytes: usize) -> Result<(), Error> {
-        if bytes <= self.memory.whole.as_ref().unwrap_or(&self.memory).most_alone(false) {
+        if bytes <= self.memory.most_large(0) {
             return Ok(());
         }
-        let advice = "the body or its response is over three quarters of `--max-buffered-mb`; send \
-                      fewer rows or a smaller photo, or raise that";
+        let advice = "the body or its response is over what one caller may have of \
+                      `--max-buffered-mb`; send fewer rows or a smaller photo, or raise that";
         Err(Error::new(Reason::TooLarge, advice))
     }
 
     fn add(&mut self, bytes: usize) {
         self.bytes += bytes;
+        if self.bytes > SMALL_BYTES {
+            let more = self.bytes - std::mem::replace(&mut self.large, self.bytes);
+            self.memory.and_whole().for_each(|it| _ = it.large.fetch_add(more, Relaxed));
+        }
         self.account.inspect(|it| _ = it.leased.fetch_add(bytes, Relaxed));
     }
 
@@ -236,6 +277,7 @@ impl Drop for Lease {
     fn drop(&mut self) {
         for memory in self.memory.and_whole() {
             memory.held.fetch_sub(self.bytes, Relaxed);
+            memory.large.fetch_sub(self.large, Relaxed);
         }
         self.account.inspect(|it| _ = it.leased.fetch_sub(self.bytes, Relaxed));
     }
@@ -274,9 +316,8 @@ mod tests {
         let held = part.hold(vec![0; 1 << 20].into()).unwrap();
         assert!(part.lease().grow_to(1 << 20).is_err());
         assert!(memory.lease().grow_to(3 << 20).is_err());
-        part.lease().grow_to(512 << 10).unwrap();
-        let rest = [2 << 20, SMALL_BYTES].map(|it| memory.hold(vec![0; it].into()).unwrap());
-        assert!(part.lease().grow_to(512 << 10).is_err());
+        let rest = memory.hold(vec![0; 2 << 20].into()).unwrap();
+        assert!(part.lease().grow_to(SMALL_BYTES + 1).is_err());
         drop((held, rest));
         assert_eq!([&memory, &part].map(|it| it.held.load(Relaxed)), [0, 0]);
     }

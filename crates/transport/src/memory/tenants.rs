@@ -54,10 +54,22 @@ mod tests {
 
     #[test]
     fn a_tenant_that_takes_all_it_can_in_any_pieces_leaves_room_for_another() {
-        for (pieces, left) in [([MIB, MIB], 15), ([MIB, SMALL_BYTES], 7), ([1024, MIB], 7)] {
+        for pieces in [[MIB, MIB], [MIB, SMALL_BYTES], [1024, MIB]] {
             let memory = TenantMemory::new(Memory::new(80 * MIB), []);
             let _held = pieces.map(|each| fill(&memory, 1, each));
-            assert!(take(&memory, 2, left * MIB).is_some());
+            assert!(take(&memory, 2, 15 * MIB / 2).is_some());
+        }
+    }
+
+    #[test]
+    fn large_bodies_of_any_tenants_leave_a_quarter_for_the_small_ones_of_each() {
+        for first in 0..3 {
+            let memory = TenantMemory::new(Memory::new(80 * MIB), []);
+            let held = Vec::from_iter((0..9).map(|it| fill(&memory, it, SMALL_BYTES + 1)));
+            assert!(memory.whole.held() <= 60 * MIB);
+            assert!(fill(&memory, first, SMALL_BYTES).len() * SMALL_BYTES >= 10 * MIB);
+            drop(held);
+            assert_eq!(fill(&memory, first, MIB).len(), 50);
         }
     }
 
@@ -65,7 +77,7 @@ mod tests {
     fn two_floods_come_to_hold_the_same_whichever_was_first() {
         let memory = TenantMemory::new(Memory::new(80 * MIB), []);
         let (mut first, mut second) = (fill(&memory, 1, MIB), Vec::new());
-        assert_eq!(first.len(), 60);
+        assert_eq!(first.len(), 50);
         for _ in 0..60 {
             first.pop();
             first.extend(fill(&memory, 1, MIB));
@@ -73,7 +85,7 @@ mod tests {
             second.extend(fill(&memory, 2, MIB));
         }
         assert!(first.len().abs_diff(second.len()) <= 4, "{} {}", first.len(), second.len());
-        assert!(take(&memory, 3, 8 * MIB).is_some());
+        assert!(take(&memory, 3, 6 * MIB).is_some());
     }
 
     #[test]

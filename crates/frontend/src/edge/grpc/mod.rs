@@ -77,7 +77,10 @@ async fn respond(
         )),
         (SERVICE, stream::METHOD) => {
             let ((head, body), memory) = (request.into_parts(), edge.memory_of(tenant));
-            let reader = Reader::new(&head.headers, body, origin, edge.settings.limits, memory);
+            let reader =
+                Reader::new(&head.headers, body, origin, edge.settings.limits, move || {
+                    memory.clone()
+                });
             let (edge, entry, headers) = (edge.clone(), entry.clone(), Arc::new(head.headers));
             let revoked = {
                 let (edge, headers) = (edge.clone(), headers.clone());
