@@ -137,3 +137,32 @@ def test_a_mirror_sees_every_photo_of_an_album(nodes, images):
     fleet = mirror_a_crop_by_a_squeeze(nodes)
     assert request(fleet, PATIENT, album([photo_of(it) for it in images[:6]]), FORM)[0] == 200
     wait_until(lambda: agreement(nodes)[1] == 6, "the comparisons")
+
+
+def test_a_slow_model_holds_up_none_of_an_albums_photos_for_another(nodes, tmp_path):
+    slow = ["--inject-median-ms=200"]
+    for name, side, flags, deadline in [("a", 640, slow, 30_000), ("b", 32, [], 8000)]:
+        model = saved_model(tmp_path / name, {}, (3, side, side))
+        nodes.run("deploy", model, f"--name={name}", "--resize=squeeze", *SCALE)
+        nodes.server(f"--label={name}", *flags, lanes=1).ready()
+        nodes.run("configure", name, f"--place-on={name}", f"--deadline-ms={deadline}")
+    fleet, photo = nodes.frontend(), saved("PNG", Image.new("RGB", (320, 240)))
+
+    def answers(count: int) -> list[str]:
+        return kinds(request(fleet, "/classify?models=a,b", album([photo] * count), FORM)[1])
+
+    wait_until(lambda: answers(2) == ["exact"] * 4, "both models")
+    assert answers(80)[1::2] == ["exact"] * 80
+
+
+def test_a_bad_file_makes_no_album_the_miss_of_a_canary_with_another_input(nodes, images):
+    for version, resize in [("1", "crop"), ("2", "squeeze")]:
+        names = ["--name=fashion", f"--version={version}", "--form=logits"]
+        nodes.run("deploy", DEMO_BUNDLE / "model.onnx", *names, f"--resize={resize}")
+    nodes.server(lanes=2).ready()
+    fleet = nodes.frontend()
+    nodes.run("rollout", "start", "2", "--canary=1", "--manual", "--new-tensors")
+    _, body = request(fleet, PATIENT, album([photo_of(images[0]), b"no photo"]), FORM)
+    assert kinds(body) == ["exact", "bad_input"]
+    wait_until(lambda: counted(nodes)[0] == 1, "the count")
+    assert counted(nodes) == (1, 0)

@@ -60,9 +60,10 @@ impl Edge {
         deadline: Instant,
     ) -> Result<(), Error> {
         let (bundle, count) = (&request.target.bundle, request.rows.len());
-        let shared = request.shared.as_deref();
+        let shared = request.shared.as_ref();
         let decode = async |place: usize, row: Bytes| {
-            let _turn = OptionFuture::from(shared.map(|it| it.take_turn(Work::Photo))).await;
+            OptionFuture::from(shared.map(|it| it.own.find_room())).await;
+            let _turn = OptionFuture::from(shared.map(|it| it.turns.to_decode(Work::Photo))).await;
             let bundle = bundle.clone();
             let job = move || {
                 tailcut_photo::decode(&bundle, &row).map_err(|error| in_row(place, count, error))

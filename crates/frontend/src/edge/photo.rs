@@ -20,9 +20,10 @@ use tailcut_transport::error::{Error, Reason};
 use tokio::time::timeout_at;
 
 use super::pixels::Need;
-use super::request::{Request, Rows, Shared};
+use super::request::Request;
 use super::settings::cores;
 use super::trial::TrialEntry;
+use super::turns::{Shared, Sharer};
 use super::workers::{Work, busy};
 use super::{Caller, Edge, Settings};
 
@@ -58,6 +59,9 @@ impl SecondChances {
     }
 }
 
+/// For one part in so many of its time, a photo waits to share its decoding with a model that is behind.
+const SHARING_PARTS: u32 = 8;
+
 type Bundles = Arc<[Arc<Bundle>]>;
 
 /// Files' places among their request's rows, each with its row or why it has none.
@@ -72,21 +76,20 @@ struct File {
 }
 
 impl Shared {
-    /// The bundles that decode the file as this one does, and the place for their rows.
+    /// The models that decode the file as this one does.
     fn decoded_with(
         &self,
         bundle: &Bundle,
         file: &[u8],
         settings: &Settings,
-    ) -> Result<(Bundles, Option<&Rows>), Error> {
+    ) -> Result<Vec<&Sharer>, Error> {
         let own = Photo::of(bundle, file).map_err(describe)?;
         let is_apart = Need::of(&own, settings)?.is_apart;
         let fits = |it: &Photo| Need::of(it, settings).is_ok_and(|it| it.is_apart == is_apart);
-        let is_alike = |it: &&(Arc<Bundle>, _)| {
-            own.view(&it.0.manifest().input).is_ok_and(|it| it.decodes_like(&own) && fits(&it))
+        let is_alike = |it: &&Sharer| {
+            own.view(&it.bundle.manifest().input).is_ok_and(|it| it.decodes_like(&own) && fits(&it))
         };
-        let alike = Vec::from_iter(self.decodings.iter().filter(is_alike));
-        Ok((alike.iter().map(|it| it.0.clone()).collect(), alike.first().map(|it| &it.1)))
+        Ok(self.sharers.iter().filter(is_alike).collect())
     }
 }
 
@@ -108,9 +111,13 @@ impl Edge {
     ) -> Result<Decoded, Error> {
         let (Request { target, options, shared, .. }, rows) = (request, request.rows.len());
         let bundle = &target.bundle;
-        let (bundles, first) = match shared {
+        let alike = match shared {
             Some(shared) => shared.decoded_with(bundle, &files[0].1, &self.settings)?,
-            None => ([bundle.clone()].into(), None),
+            None => Vec::new(),
+        };
+        let bundles: Bundles = match shared {
+            Some(_) => alike.iter().map(|it| it.bundle.clone()).collect(),
+            None => [bundle.clone()].into(),
         };
         let count = files.len();
         let (models, settings) = (bundles.clone(), self.settings.clone());
@@ -177,7 +184,7 @@ impl Edge {
         let is_tight = CAUTION * decoding + kept + TIMER_SLACK > timeout;
         let too_late = || if is_tight { too_slow() } else { caller.too_late("decoded", deadline) };
         let is_live = options.priority != Priority::BACKGROUND;
-        let decode_for_all = async |File { place, bytes: file, takes, need }| {
+        let decode_for = async |bundles: Bundles, File { place, bytes: file, takes, need }| {
             let end_by = deadline - kept;
             let work = match need {
                 _ if !is_live => Work::BackgroundPhoto,
@@ -188,7 +195,7 @@ impl Edge {
                 _ if takes > LARGE => Work::LargePhoto,
                 _ => Work::Photo,
             };
-            let turn = OptionFuture::from(shared.as_ref().map(|it| it.take_turn(work)));
+            let turn = OptionFuture::from(shared.as_ref().map(|it| it.turns.to_decode(work)));
             let turn = timeout_at((end_by - takes - TIMER_SLACK).into(), turn).await;
             let _turn = turn.map_err(|_| too_late())?;
             let room = self.pixels.take(self.access.holder(caller.tenant), is_live, need);
@@ -202,7 +209,6 @@ impl Edge {
                 && need.is_original
                 && timeout < BUSY_SHARE * takes
                 && !self.workers.has_background_photos();
-            let bundles = bundles.clone();
             let counted = self.dispatcher.meter.decoding();
             let decode = move || {
                 let placed = views(&bundles, &file)?.into_iter();
@@ -223,16 +229,27 @@ impl Edge {
                 Reason::Refused(Refusal::Deadline) => too_late(),
                 _ => error,
             })?;
-            rows.into_iter().map(|row| self.memory_of(caller.tenant).hold(row)).collect()
+            rows.into_iter()
+                .map(|row| self.memory_of(caller.tenant).hold(row))
+                .collect::<Result<Vec<_>, _>>()
         };
-        let own = bundles.iter().position(|it| Arc::ptr_eq(it, bundle)).expect("it is among them");
-        let decode = async |file| match first {
-            Some(rows) => {
-                let rows = rows.get_or_try_init(|| decode_for_all(file));
-                let rows = timeout_at((deadline - TIMER_SLACK).into(), rows).await;
-                Ok(rows.map_err(|_| too_late())??[own].clone())
+        let decode = async |file: File| {
+            let Some(shared) = shared else {
+                return decode_for(bundles.clone(), file).await.map(|mut rows| rows.swap_remove(0));
+            };
+            let room = shared.find_room(&alike, caller.arrived + timeout / SHARING_PARTS);
+            let room = timeout_at((deadline - kept - file.takes - TIMER_SLACK).into(), room).await;
+            room.map_err(|_| too_late())?;
+            let decoding = timeout_at((deadline - TIMER_SLACK).into(), alike[0].decoding.lock());
+            let _decoding = decoding.await.map_err(|_| too_late())?;
+            if shared.own.row.get().is_none() {
+                let slots = Vec::from_iter(alike.iter().filter_map(|it| it.empty_slot()));
+                let bundles = slots.iter().map(|it| it.bundle.clone()).collect();
+                for (slot, row) in slots.iter().zip(decode_for(bundles, file).await?) {
+                    _ = slot.row.set(row);
+                }
             }
-            None => decode_for_all(file).await.map(|mut rows: Vec<_>| rows.swap_remove(own)),
+            Ok(shared.own.row.get().expect("it is among them").clone())
         };
 
         if decoding + kept + TIMER_SLACK > timeout {

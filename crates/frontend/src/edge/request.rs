@@ -12,13 +12,11 @@ use tailcut_core::frontend::Priority;
 use tailcut_fleet::Defaults;
 use tailcut_transport::error::{Error, Reason};
 use tailcut_transport::memory::{Lease, Memory};
-use tokio::sync::{OnceCell, OwnedSemaphorePermit};
 
 use super::options::Options;
 use super::selection::{Selection, Sizes};
 use super::trial::TrialEntry;
-use super::turns::Turns;
-use super::workers::Work;
+use super::turns::Shared;
 use super::writing::Writing;
 use crate::catalog::Model;
 
@@ -71,34 +69,9 @@ pub struct Request {
     /// The files that [spoil no other](Self::spares_others), by their places. Their rows are empty.
     pub bad_files: BTreeMap<usize, Error>,
     /// It is one photo and model of a larger request.
-    pub shared: Option<Arc<Shared>>,
+    pub shared: Option<Shared>,
     /// Its part of the memory that the larger request has for outputs.
     pub set_aside: Option<Lease>,
-}
-
-/// One photo of an album, or for several models.
-pub struct Shared {
-    /// Models that decode it alike have the rows of one decoding.
-    pub decodings: Vec<(Arc<Bundle>, Rows)>,
-    turns: Arc<Turns>,
-    /// Its rows last as long as this does.
-    holds_rows: OnceCell<OwnedSemaphorePermit>,
-}
-
-pub type Rows = OnceCell<Vec<Bytes>>;
-
-impl Shared {
-    pub fn new(bundles: impl Iterator<Item = Arc<Bundle>>, turns: Arc<Turns>) -> Self {
-        let decodings = bundles.map(|bundle| (bundle, OnceCell::new())).collect();
-        Self { decodings, turns, holds_rows: OnceCell::new() }
-    }
-
-    /// Waits until its album may have one more photo decoded as this `work`.
-    pub async fn take_turn(&self, work: Work) -> OwnedSemaphorePermit {
-        // In this order, since a photo that holds rows may need another turn before it frees them.
-        self.holds_rows.get_or_init(|| self.turns.to_hold_rows()).await;
-        self.turns.to_decode(work).await
-    }
 }
 
 /// What a request's input holds.

@@ -6,7 +6,6 @@
 
 use std::cmp::Reverse;
 use std::iter::repeat_n;
-use std::sync::Arc;
 use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
@@ -18,7 +17,7 @@ use tailcut_transport::models::{Listed, MOST_MODELS, models_in};
 
 use super::footprint::Footprint;
 use super::reply::Reply;
-use super::request::{Request, Shared, Target};
+use super::request::{Request, Target};
 use super::turns::Turns;
 use super::writing::Writing;
 use super::{Caller, Edge};
@@ -79,13 +78,13 @@ impl Edge {
                     .entry
                     .is_for(first, count, caller.tenant, || self.access.name_of(caller.tenant));
             })?;
-        let turns = Turns::new(self.settings.threads_for_photos(), decoded_at_once);
         let writing: Writing = requests.iter().map(|it| it.writing()).sum();
         let each = requests.len() / photos;
+        let turns = Turns::new(self.settings.threads_for_photos(), each, decoded_at_once);
         for requests in requests.chunks_mut(each) {
             let bundles = requests.iter().map(|it| it.target.bundle.clone());
-            let shared = Arc::new(Shared::new(bundles, turns.clone()));
-            requests.iter_mut().for_each(|it| it.shared = Some(shared.clone()));
+            let shared = turns.share(bundles);
+            requests.iter_mut().zip(shared).for_each(|(it, shared)| it.shared = Some(shared));
         }
 
         let most = allowed.saturating_sub(writing.margin(allowed, count > 1));

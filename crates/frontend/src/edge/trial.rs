@@ -1,5 +1,6 @@
 //! Compares two versions on real traffic: what a request carries during a trial, and how it is counted.
 
+use std::cmp::Reverse;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
@@ -18,6 +19,8 @@ use tokio::sync::OwnedSemaphorePermit;
 pub struct TrialEntry {
     /// No version could have answered in its time.
     is_hopeless: bool,
+    /// It was turned away as damaged, or as no photo.
+    is_bad_input: bool,
     pub trial: Arc<Trial>,
     /// `None` if the request named the new version. Then only the time of its answer is noted.
     count: Option<Arc<Count>>,
@@ -36,8 +39,18 @@ pub struct TrialEntry {
 struct Count {
     trial: Arc<Trial>,
     ticket: Ticket,
-    /// The worst so far.
-    ending: Mutex<Ending>,
+    /// The worst so far, after how bad that is.
+    ending: Mutex<(Badness, Ending)>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Badness {
+    Void,
+    /// As in a batch, a bad file does not spoil the photos that were answered.
+    BadInput,
+    Answered(Reverse<Duration>),
+    /// The trial leaves out a miss that had less time than an answer took, which must hide no other.
+    Missed(Duration),
 }
 
 /// A request that has been drawn for mirroring.
@@ -67,10 +80,15 @@ impl TrialEntry {
         }
         let count = || {
             let ticket = trial.open_request(is_canary);
-            Arc::new(Count { trial: trial.clone(), ticket, ending: Ending::Void.into() })
+            Arc::new(Count {
+                trial: trial.clone(),
+                ticket,
+                ending: (Badness::Void, Ending::Void).into(),
+            })
         };
         Some(Box::new(Self {
             is_hopeless: false,
+            is_bad_input: false,
             count: (!is_named).then(count),
             mirror_share: if is_named || trial.is_paused() { 0.0 } else { served.mirror_share },
             trial,
@@ -117,7 +135,10 @@ impl TrialEntry {
             {
                 self.ending = Some(Ending::Missed { refusal, allowed });
             }
-            _ => self.turn_away(),
+            _ => {
+                self.is_bad_input = error.reason == Reason::BadInput;
+                self.turn_away();
+            }
         }
     }
 
@@ -147,7 +168,7 @@ impl Drop for TrialEntry {
             (None, None) => missed(Duration::MAX),
         };
         match (&self.count, ending) {
-            (Some(count), _) => count.add(ending),
+            (Some(count), _) => count.add(ending, self.is_bad_input),
             (None, Ending::Answered { took }) => self.trial.note_named_answer(took),
             (None, _) => {}
         }
@@ -155,21 +176,21 @@ impl Drop for TrialEntry {
 }
 
 impl Count {
-    fn add(&self, ending: Ending) {
-        // The trial leaves out a miss that had less time than an answer took, which must hide no other.
-        let badness = |it: &Ending| match *it {
-            Ending::Void => (0, Duration::ZERO),
-            Ending::Answered { took } => (1, Duration::MAX - took),
-            Ending::Missed { allowed, .. } => (2, allowed),
+    fn add(&self, ending: Ending, is_bad_input: bool) {
+        let badness = match ending {
+            Ending::Void => Badness::Void,
+            _ if is_bad_input => Badness::BadInput,
+            Ending::Answered { took } => Badness::Answered(Reverse(took)),
+            Ending::Missed { allowed, .. } => Badness::Missed(allowed),
         };
         let worst = &mut *self.ending.lock().unwrap();
-        *worst = std::cmp::max_by_key(*worst, ending, badness);
+        *worst = std::cmp::max_by_key(*worst, (badness, ending), |it| it.0);
     }
 }
 
 impl Drop for Count {
     fn drop(&mut self) {
-        self.trial.end_request(self.ticket, *self.ending.get_mut().unwrap());
+        self.trial.end_request(self.ticket, self.ending.get_mut().unwrap().1);
     }
 }
 
