@@ -59,6 +59,13 @@ def test_a_webp_of_any_size_has_pillows_pixels(fleet, size):
     assert request(fleet, PATIENT, file) == (200, request(fleet, PATIENT, pixels)[1])
 
 
+def test_a_damaged_webp_is_told_so_and_spoils_no_later_one(fleet):
+    half = len(file := webp((640, 480))) // 2
+    status, refusal = request(fleet, PATIENT, file[:half] + bytes(900) + file[half + 900 :])
+    assert status == 400 and "damaged" in refusal["error"]
+    assert request(fleet, PATIENT, file)[0] == 200
+
+
 def test_no_decoders_process_outlives_its_photo(fleet):
     for _ in range(3):
         assert request(fleet, PATIENT, webp((640, 480)))[0] == 200
