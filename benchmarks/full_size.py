@@ -85,7 +85,8 @@ class Load(threading.Thread):
             image = np.random.default_rng().integers(BRIGHT, 256, image.shape, np.uint8)
         status, answer = request(random.choice(self.frontends), path, json_request(image))
         if status != 200:
-            return "failed as it should" if fails else f"refused: {answer['reason']}"
+            why = f"{answer['reason']}, {answer.get('cause')}"
+            return "failing, and refused" if fails else f"refused: {why}"
         if answer["parameters"]["kind"] != "exact":
             return "reconstructed"
         scores = self.expected[path, answer["model_version"]][index]
@@ -96,10 +97,10 @@ class Load(threading.Thread):
         return Counter(outcome for at, outcome in self.outcomes if first <= at < last)
 
 
-def machine_ticks() -> tuple[int, int]:
-    """In all, and idle."""
+def machine_ticks() -> tuple[int, int, int]:
+    """In all, idle, and stolen."""
     ticks = [int(it) for it in Path("/proc/stat").read_text().split()[1:9]]
-    return sum(ticks), ticks[3] + ticks[4]
+    return sum(ticks), ticks[3] + ticks[4], ticks[7]
 
 
 class Run:
@@ -173,13 +174,14 @@ class Run:
 
         began, ticks, used = time.monotonic(), machine_ticks(), frontends_cpu_s()
         step()
-        ended, (total, idle) = time.monotonic(), np.subtract(machine_ticks(), ticks)
+        ended, (total, idle, stolen) = time.monotonic(), np.subtract(machine_ticks(), ticks)
         used = frontends_cpu_s() - used
         time.sleep(2 * RECOVERY_S + self.args.deadline_ms / 1000)
         return {
             "step": step.__name__,
             "seconds": round(ended - began, 1),
             "busy": round(1 - idle / total, 2),
+            "stolen": round(stolen / total, 3),
             "cores_a_frontend": round(used / (ended - began) / len(self.frontends), 3),
             "during": self.load.between(began, ended + RECOVERY_S),
             "after": self.load.between(ended + RECOVERY_S, ended + 2 * RECOVERY_S),

@@ -112,7 +112,9 @@ mod tests {
     fn a_worker_repeats_no_answer_of_its_own_term_however_long_queries_take() {
         for (first, later) in [(0, 0), (900, 900), (900, 1)] {
             for (second, taken) in (0..).zip(repeated([[first; 30], [later; 30]].concat())) {
-                assert!(second - taken < 40 && (taken == 0 || second - taken >= 10));
+                // A change to quicker queries discards a slow one that was waiting to be next.
+                let oldest = if first == later { 20 } else { 40 };
+                assert!(second - taken < oldest && (taken == 0 || second - taken >= 10));
             }
         }
         assert_eq!(repeated([0; 60])[59], 41);
