@@ -18,7 +18,8 @@ RUN, RECHECK, RECHECK_INPUT_AT, IMAGE_BYTES = 1, 51, 45, 28 * 28
 def from_its_tag(frame: bytes) -> bytes:
     """A server's message without its load, which has optional parts and up to 3 openings."""
     openings_at = 6 + 8 * bool(frame[4] & 8) + 16 * bool(frame[4] & 64)
-    return frame[openings_at + 1 + 11 * frame[openings_at] :]
+    names_a_tenant, openings = divmod(frame[openings_at], 128)
+    return frame[openings_at + 1 + 11 * openings + 21 * names_a_tenant :]
 
 
 class Meddler(ThreadingTCPServer):

@@ -51,7 +51,7 @@ def test_a_bundle_out_of_reach_costs_only_its_own_model(nodes, shoes, images, or
         os.mkfifo(place / digest_of(shoes) / "model.onnx")
     server = nodes.server()
     fleet = nodes.frontend()
-    assert is_ready(server.ready()["metrics"])
+    wait_until(lambda: is_ready(server.ready()["metrics"]), "the server's readiness")
     wait_until(lambda: request(fleet, "/v2/health/ready", method="GET")[0] == 200, "readiness")
     with Triton(fleet, "grpc") as triton:
         oracle.check_exact(images[:2], triton.infer(images[:2]).scores)
@@ -61,7 +61,8 @@ def test_a_bundle_out_of_reach_costs_only_its_own_model(nodes, shoes, images, or
     assert "tailcut status" in refusal["error"]
     assert "no server has loaded `shoes`" in nodes.run("status").stdout
 
-    nodes.run("deploy", shoes, f"--bundle-store={nodes.folder / 'shared'}")
+    lost = ["--refill"] if trouble == "unmounted" else []
+    nodes.run("deploy", shoes, f"--bundle-store={nodes.folder / 'shared'}", *lost)
     wait_until(lambda: request(fleet, "/v2/models/shoes/ready", method="GET")[0] == 200, "shoes")
 
 

@@ -318,6 +318,15 @@ def test_an_odd_exif_is_no_fault_if_it_has_one_meaning(tmp_path):
     assert upright is not None and np.array_equal(turned(exif(1, signed_long)), upright)
     assert np.array_equal(turned(exif(6, signed_long)), turned(exif(6)))
     assert np.array_equal(turned(overcounted(1)), upright) and turned(overcounted(6)) is None
+    beside_xmp = jpeg_with(overcounted(1), b"http://ns.adobe.com/xap/1.0/\0" + XMP)
+    assert pixels_of(beside_xmp, np.zeros((64, 64)), tmp_path) is None
+
+
+def test_no_run_of_zeros_hides_the_keyword_of_the_text_that_turns_a_png(tmp_path):
+    text = png_chunk(b"zTXt", b"XML:com.adobe.xmp\0\0" + zlib.compress(XMP))
+    clean = saved("PNG")
+    file = clean[:33] + text[:12] + bytes(12) + text[24:] + clean[33:]
+    assert pixels_of(file, np.array(picture()), tmp_path) is None
 
 
 def test_a_grey_png_of_16_bits_has_its_own_shades(tmp_path):

@@ -9,8 +9,7 @@ use super::file::{EXIF, Encoding, XMP, bytes_at, jpeg_segments, png_chunks, webp
 use super::{PhotoError, damaged, png};
 
 /// Those of the texts that may say it.
-pub const PNG_KEYWORDS: [&[u8]; 3] =
-    [b"exif\0", b"Raw profile type exif\0", b"XML:com.adobe.xmp\0"];
+const PNG_KEYWORDS: [&[u8]; 3] = [b"exif\0", b"Raw profile type exif\0", b"XML:com.adobe.xmp\0"];
 /// Pillow refuses a PNG with a longer text.
 const MOST_TEXT_BYTES: u64 = 1 << 20;
 
@@ -22,7 +21,7 @@ pub fn of(file: &[u8], encoding: Encoding) -> Result<Orientation, PhotoError> {
         Encoding::Gif | Encoding::Heic | Encoding::Avif => Metadata::default(),
         Encoding::WebP | Encoding::LosslessWebP => in_webp(file),
     };
-    let number = from_exif(&exif).transpose()?.or_else(|| from_xmp(&xmp));
+    let number = from_exif(&exif, &xmp).transpose()?.or_else(|| from_xmp(&xmp));
     let known = number.and_then(|number| Orientation::from_exif(number.try_into().ok()?));
     Ok(known.unwrap_or(Orientation::NoTransforms))
 }
@@ -86,7 +85,7 @@ fn png_text(file: &[u8], keyword: &[u8]) -> Option<Vec<u8>> {
 }
 
 /// EXIF is a small TIFF file, whose first table has entries of a tag, a type, a count and a value.
-fn from_exif(mut tiff: &[u8]) -> Option<Result<u32, PhotoError>> {
+fn from_exif(mut tiff: &[u8], xmp: &[u8]) -> Option<Result<u32, PhotoError>> {
     const ORIENTATION: u16 = 0x112;
     const SHORT: u16 = 3;
     const LONG: u16 = 4;
@@ -116,8 +115,11 @@ fn from_exif(mut tiff: &[u8]) -> Option<Result<u32, PhotoError>> {
         (Some(LONG | SIGNED_LONG), Some(1)) => long(entry + 8),
         _ => None,
     };
-    // Some programs ignore a table that is cut off, which matters only if it asks for a turn.
-    let number = number.filter(|it| entries.end <= tiff.len() || !(2..=8).contains(it));
+    // Some programs ignore a table that is cut off and go by the XMP, which matters if either asks for a turn.
+    let turns = |number: u32| (2..=8).contains(&number);
+    let number = number.filter(|&it| {
+        entries.end <= tiff.len() || !(turns(it) || from_xmp(xmp).is_some_and(turns))
+    });
     Some(number.ok_or(PhotoError::Unsupported(
         "the photo's EXIF orientation is malformed, and programs disagree on which way is up; \
          turn it upright and save it again",

@@ -6,14 +6,26 @@ use memchr::memmem;
 
 use crate::file::{bytes_at, png_chunks};
 use crate::heif::divided_by_alpha;
-use crate::orientation::PNG_KEYWORDS;
 
 /// Nothing in these can change a model's input.
 const IGNORED: [&[u8]; 9] =
     [b"bKGD", b"cHRM", b"gAMA", b"hIST", b"iCCP", b"pHYs", b"sBIT", b"sRGB", b"tIME"];
 const TEXTS: [&[u8]; 3] = [b"tEXt", b"zTXt", b"iTXt"];
 const SIGNS_OF_OTHERS: [&[u8]; 5] = [b"IDAT", b"PLTE", b"eXIf", b"tRNS", b"tiff:Orientation"];
-const LONGEST_KEYWORD: usize = 79;
+/// The standard's own keywords and ImageMagick's dates.
+const PLAIN_KEYWORDS: [&str; 11] = [
+    "Title\0",
+    "Author\0",
+    "Description\0",
+    "Copyright\0",
+    "Creation Time\0",
+    "Software\0",
+    "Disclaimer\0",
+    "Warning\0",
+    "Source\0",
+    "Comment\0",
+    "date:",
+];
 
 /// Whether it has its last chunk, and all that could say which way up it is has its checksum. The
 /// decoder checks only the chunks that it needs.
@@ -37,12 +49,8 @@ fn checksum(name: &[u8], content: &[u8]) -> [u8; 4] {
 /// For a chunk that fails its checksum, as editors leave some. It must not be what damage could have
 /// made of one that counts, by changing a keyword or by taking that one into its length.
 fn is_harmless(name: &[u8], content: &[u8]) -> bool {
-    let is_like = |keyword: &&[u8]| {
-        2 * keyword.iter().zip(content).filter(|(a, b)| a == b).count() > keyword.len()
-    };
-    let words = content.iter().take_while(|it| (b' '..=b'~').contains(it)).count();
-    let has_keyword = (1..=LONGEST_KEYWORD).contains(&words) && content.get(words) == Some(&0);
-    let is_plain_text = TEXTS.contains(&name) && has_keyword && !PNG_KEYWORDS.iter().any(is_like);
+    let is_plain_text =
+        TEXTS.contains(&name) && PLAIN_KEYWORDS.iter().any(|it| content.starts_with(it.as_bytes()));
     let mut signs = TEXTS.iter().chain(&SIGNS_OF_OTHERS);
     (IGNORED.contains(&name) || is_plain_text)
         && signs.all(|it| memmem::find(content, it).is_none())

@@ -26,17 +26,22 @@ pub fn build() -> io::Result<Runtime> {
     load_code();
     lock_code();
     handshakes();
-    let runtime = with_spare_thread(Builder::new_current_thread().global_queue_interval(2))?;
+    let runtime = with_few_threads(Builder::new_current_thread().global_queue_interval(2))?;
+    start_spare_thread(&runtime);
     // The handler stays, so a log that reaches `ulimit -f` fails its write and ends nothing.
     _ = runtime.block_on(async { signal(SignalKind::from_raw(libc::SIGXFSZ)) })?;
     Ok(runtime)
 }
 
+fn with_few_threads(builder: &mut Builder) -> io::Result<Runtime> {
+    builder.max_blocking_threads(MOST_SPARE_THREADS).thread_keep_alive(Duration::MAX);
+    builder.enable_all().build()
+}
+
 /// At a limit on processes, tokio lets blocking work wait if it has a thread for that, and else it panics.
 /// So one is started now, and none ever ends.
-fn with_spare_thread(builder: &mut Builder) -> io::Result<Runtime> {
-    builder.max_blocking_threads(MOST_SPARE_THREADS).thread_keep_alive(Duration::MAX);
-    builder.enable_all().build().inspect(|runtime| _ = runtime.spawn_blocking(|| ()))
+fn start_spare_thread(runtime: &Runtime) {
+    runtime.spawn_blocking(|| ());
 }
 
 /// Reads the executable into the page cache. Or a request that takes a new path waits for the disk,
@@ -67,8 +72,15 @@ pub fn handshakes() -> &'static Handle {
 pub fn on_one_thread(name: &str) -> Runtime {
     let own_name = Mutex::new(Some(name.to_owned()));
     let next_name = move || own_name.lock().unwrap().take().unwrap_or_else(|| "spare".into());
-    with_spare_thread(Builder::new_multi_thread().worker_threads(1).thread_name_fn(next_name))
-        .expect("a thread can be started")
+    let runtime =
+        with_few_threads(Builder::new_multi_thread().worker_threads(1).thread_name_fn(next_name))
+            .expect("a thread can be started");
+    // The worker goes to whichever thread is first free, and that must be the one with its name.
+    let (has_begun, begun) = std::sync::mpsc::channel();
+    runtime.spawn(async move { has_begun.send(()) });
+    _ = begun.recv();
+    start_spare_thread(&runtime);
+    runtime
 }
 
 /// How much CPU this thread has used.

@@ -64,8 +64,9 @@ def read_labels(model: Path, classes: int, file: Path | None, flags: Fields) -> 
     return names
 
 
-def read_column(file: Path, column: str) -> list[str]:
-    names: list[str] = json.loads(_run("read-column", "--", file, column))
+def read_column(file: Path, column: str, are_counted: bool) -> list[str]:
+    flags = ["--counted"] if are_counted else []
+    names: list[str] = json.loads(_run("read-column", *flags, "--", file, column))
     return names
 
 

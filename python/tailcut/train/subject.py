@@ -62,7 +62,9 @@ class Subject:
             flags, self._is_scale_known = _flags_of(manifest), True
         else:
             if column := flags.pop("labels_column", None):
-                flags["labels"] = _read_column(flags.get("labels"), str(column))
+                # Only a model that is exported here can take any number of labels.
+                are_counted = Path(source).is_file()
+                flags["labels"] = _read_column(flags.get("labels"), str(column), are_counted)
             file, own_name = _find(source, flags.get("labels"), flags.pop("prompt", None))
         self.name = name or own_name
         bundle.check_name("--name", self.name)
@@ -132,10 +134,10 @@ class Subject:
             return list(pool.map(function, items))
 
 
-def _read_column(labels: object, column: str) -> list[str]:
+def _read_column(labels: object, column: str, are_counted: bool) -> list[str]:
     if not isinstance(labels, str | Path):
         raise Unusable("`--labels-column` is for a file of labels", "pass one as `--labels`")
-    return executable.read_column(Path(labels), column)
+    return executable.read_column(Path(labels), column, are_counted)
 
 
 def _find(

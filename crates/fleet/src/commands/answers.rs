@@ -216,7 +216,8 @@ pub fn find(args: &deploy::Args, bundle: &Bundle) -> Result<Found> {
                 Err(error) => bail!(
                     "cannot read this version's known answers, and new ones may change its scores: \
                      {error:#}\n\
-                     hint: bring `{place}` into reach, or pass `--refill` if it has lost its bundles"
+                     hint: mount `{place}` here, or for S3 check the AWS_* variables; if it has lost its \
+                     bundles, pass `--refill`"
                 ),
             }
         }

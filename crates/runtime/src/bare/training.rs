@@ -73,7 +73,13 @@ pub enum Step {
     },
     /// Prints the names in one column of a file of labels.
     #[command(hide = true)]
-    ReadColumn { labels: PathBuf, column: String },
+    ReadColumn {
+        labels: PathBuf,
+        column: String,
+        /// The model has classes of its own, whose number will show a heading that was taken for a name.
+        #[arg(long)]
+        counted: bool,
+    },
     /// Writes a 1 and a row for each photo that a frontend would take, and a 0 for each other.
     #[command(hide = true)]
     ReadPhotos {
@@ -176,8 +182,8 @@ impl Step {
                 )?;
                 write!(out, "{}", json!(names))?;
             }
-            Self::ReadColumn { labels, column } => {
-                serde_json::to_writer(&mut out, &labels::read_all(&labels, Some(&column))?)?;
+            Self::ReadColumn { labels, column, counted } => {
+                serde_json::to_writer(&mut out, &labels::read_column(&labels, &column, counted)?)?;
             }
             Self::ReadPhotos { files, input } => {
                 input.validate().map_err(|problem| anyhow!(problem))?;

@@ -59,6 +59,12 @@ pub fn read_all(file: &Path, column: Option<&str>) -> Result<Vec<String>> {
     read(file, column, None).map_err(|it| unusable(file, it))
 }
 
+/// Before the model's number of classes is known. If it has one, the names `are_counted` later.
+pub fn read_column(file: &Path, column: &str, are_counted: bool) -> Result<Vec<String>> {
+    let classes = (are_counted && column != WHOLE_LINE).then_some(usize::MAX);
+    read(file, Some(column), classes).map_err(|it| unusable(file, it))
+}
+
 fn unusable(file: &Path, problem: anyhow::Error) -> anyhow::Error {
     let kind = file.extension().unwrap_or_default().to_ascii_lowercase();
     let choice = match ["json", "yaml", "yml"].iter().any(|it| kind == *it) {
