@@ -44,21 +44,34 @@ An independent review listed the bugs of `db498c4a` by cause, with a reproductio
 
 | Row | What | State | Entries |
 |---|---|---|---|
-| C1 | A brief fault lasts | Fixed. Full memory and killed loaders are not simulated | 5002, 5010 |
+| C1 | A brief fault lasts | Fixed. Full memory and killed loaders are simulated for the frontend alone, and are not in the audit | 5002, 5010, 7007 |
 | C2 | A model's servers are never found | Fixed | 5004 |
-| C3 | Costs that grow with the fleet | Fixed. RC9: no fix. RC45: not reached | 5105, 5306, 5310, 5311 |
+| C3 | Costs that grow with the fleet | Fixed. RC9: no fix. RC45: not reached. A fleet of full size came through five faults at a low rate | 5105, 5306, 5310, 5311, 7560 |
 | C4 | Many priorities | Fixed | 5003 |
-| C5, C6, C8, C10, C12 | Albums, limits, canaries, needless refusals, leftovers | Not reached | |
-| C7 | A passing fault in a load | A damaged precedent is fixed. The rest: not reached | 5106 |
-| C9 | The ledger stops fleets | `umask` and accents are fixed. The rest: not reached | 5203 |
-| C11 | Ordinary files are refused | Its three reproductions are fixed. RC33 and RC35 to RC39: not reached | 5305, 5413, 5415 |
-| X1 to X4, D1 to D4, S1 | Security, the other promises, deadlines at the limits | Not reached | |
+| C5 | Albums escape a batch's guards | Fixed. An album shares a batch's memory, writing and deadlines, and not its whole path | 7301, 7304, 7402, 7653 |
+| C6 | Limits on processes and memory | Fixed, and RC32 for small connections. RC31: no fix. RC46: not reproduced | 7303, 7306, 7307, 7311, 7650, 7651 |
+| C7 | A passing fault in a load | Fixed, but a brief lack of memory still stops a rollout. RC28 is fixed once a precedent is set. RC15: no fix | 7101 to 7105, 7111, 7114 |
+| C8 | A harmful canary is promoted | Fixed, but for harm that no request meets. RC20, RC22: no fix | 7200, 7201, 7305, 7654 |
+| C9 | The ledger stops fleets | Fixed. RC10 stays for a new term of etcd. RC30 is fixed for the fences only | 5203, 7227, 7233, 7500, 7604 |
+| C10 | Needless refusals | Fixed, with RC3 and RC42, but not for hasty queries, a full backlog, sampled backends, or two servers of one lane. RC2, RC23: no fix | 7002 to 7004, 7110, 7226, 7403, 7505 |
+| C11 | Ordinary files are refused | Fixed, with RC36 and RC37. RC33, RC35, RC38, RC39: no fix | 5305, 5413, 5415, 7409, 7414 |
+| C12 | Leftovers, the chart and the tap | Fixed, with RC12 and RD44. RC43: not reached | 7106, 7111, 7406, 7407 |
+| X1 | One tenant shuts out another | Fixed for CPUs' lanes and for memory. **Not reached:** pools that are placed apart, accelerators' lanes, a proxy's threads, RD13 | 7000, 7001, 7300, 7302, 7505, 7652 |
+| X2 | The admin token | RS1 is fixed for nodes and commands, and etcd's own password has no fix. **RC17, RC18: tried and undone,** since going back to 0.6 lost a rollout | 7210 to 7212, 7600, 7602 |
+| X3 | A node's key | **RS3: tried and failed.** RS2: no fix | 7240 |
+| X4 | Neighbours' weights and photos | RS16 is fixed. RS9 is fixed for local folders only | 7109, 7400, 7401 |
+| D1 | Late refusals | RD18 and RD25 are fixed, and RD33 for compressed bodies. **RD2: tried and undone.** RD3, RD22 to RD24: no fix. RD4: not reached | 7310, 7501, 7550 |
+| D2 | Alerts | Fixed, with RD43. Three faults were tried in a real Prometheus, and the others with promtool | 7404, 7405 |
+| D3 | Racks in cells | Fixed for groups of up to seven. RD36: no fix | 7005 |
+| D4 | Hints and documents | Fixed, but for one hint of `status` and one disagreement. Eight promises stay weaker with no attempt | 7413, 7570 |
+| S1 | Deadlines at the limits | Most goals are missed | 6050 |
+| Others | RC29, RC40, RC41 | No fix | 7111, 7240 |
 
-Most rows that were not reached have no expected failure yet.
+Many open rows have no expected failure yet.
 
 ## What independent tests found since
 
-Three tests at `bcf0bbb2` made 23 finds, nearly all in work that was never released. Three more then tried the fixes, and made 22. A later one tried the fixes from 6400 on, and made five. **The fixes 5150 to 5153, 5250 to 5256, 5506, 5507 and 6410 to 6414 have had no such test.**
+Three tests at `bcf0bbb2` made 23 finds, nearly all in work that was never released. Three more then tried the fixes, and made 22. A later one tried the fixes from 6400 on, and made five. The finds from `ed0c19fc` on are [below](#finds-since-ed0c19fc).
 
 | Find | State | Entries |
 |---|---|---|
@@ -86,6 +99,22 @@ Three tests at `bcf0bbb2` made 23 finds, nearly all in work that was never relea
 | A bundle store that was moved whole lost its known answers | Fixed | 6412 |
 | Frontends of two releases do not share failed inputs | Fixed. Our fix had caused it | 5310, 6403 |
 | A backup from before a move leaves two ledgers with one id | Only if the old place lost its orders too: no fix | 6405 |
+
+### Finds since `ed0c19fc`
+
+Three tests at `ed0c19fc` made 34 finds. Three more tried the fixes and made 18, and a last two made 11. **No such test has tried 7114, 7505, 7600 to 7604 or 7650 to 7654.**
+
+| Finds | State | Entries |
+|---|---|---|
+| A wrong machine cleared itself or answered alone, in three ways; a large tie never ended | Fixed | 7225, 7234, 7235 |
+| Orders were lost or undone through copies, moves and restores | Fixed, but for new nodes on the disk from before a restore, and a move that never reaches the old place | 7220 to 7222, 7228 to 7232, 7236, 7237, 7603 |
+| A version's scores changed or came back | Fixed | 7104, 7114, 7223, 7224, 7502, 7503, 7505 |
+| One large query took a server out, in two ways; two loads needed a store | Fixed | 7103, 7105 |
+| Labels, numbered folders, `tag --moved`, the mirror, the Python client's albums, EXIF, TLS and `output=` | Fixed, but for a repeated heading | 7305, 7308, 7312, 7408, 7410 to 7412, 7415, 7416, 7505 |
+| Frontends' steps of a secured rollout broke the way back, in two ways | Undone | 7600 |
+| Late refusals first left no answers | Undone | 7550 |
+| Our other fixes for the fleet, servers, memory, albums, look-ups, photos, the pace and tenants caused more bugs | Fixed, but for padded arithmetic JPEGs and the first term after a restore with an old cluster token | 7114, 7505, 7601, 7602, 7604, 7650 to 7653 |
+| A busy tenant on another pool; a full backlog in a pause; a wipe just before the upgrade | Not reached | 7505 |
 
 ## Leads
 

@@ -88,6 +88,20 @@ New entries go here, in order.
 - [6301](6301-a-jpegs-colours-and-codes.md) A JPEG's colours and codes
 - [6302](6302-fewer-products.md) Fewer products
 - [6405](6405-wrong-answers-that-stay-open.md) The wrong answers that stay open, and why
+- [7000](7000-whoever-holds-most-gives-way.md) Whoever holds most gives way
+- [7007](7007-healing-after-a-model-was-away.md) Healing after a model was away
+- [7111](7111-what-is-left-of-servers-and-backends.md) What is left of servers and backends
+- [7200](7200-a-canary-is-promoted-on-evidence.md) A canary is promoted on evidence
+- [7210](7210-frontends-take-the-steps-that-an-order-allows.md) Frontends take the steps that an order allows
+- [7240](7240-what-a-stolen-nodes-key-can-still-do.md) What a stolen node's key can still do
+- [7300](7300-a-tenant-has-a-part-of-what-the-others-leave.md) A tenant has a part of what the others leave
+- [7301](7301-an-album-is-bounded-as-a-whole.md) An album is bounded as a whole
+- [7400](7400-one-photo-for-each-process.md) One photo for each process
+- [7414](7414-refusals-that-stay.md) Refusals that stay
+- [7550](7550-what-timely-refusals-cost.md) Giving late refusals all of the CPU, and why that was taken back
+- [7560](7560-faults-at-full-size.md) Faults at 600 servers and 200 frontends
+- [7570](7570-promises-that-were-weakened.md) Promises that were weakened, and documents that disagreed
+- [7600](7600-frontends-steps-are-undone.md) Frontends' steps are undone
 
 ## The job
 - [01](001-the-main-job.md) The main job, the main number, and the shape of the system

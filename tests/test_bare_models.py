@@ -337,6 +337,10 @@ def test_a_numbered_folder_is_not_taken_for_something_else(nodes, tmp_path):
     shutil.copy(DEMO_BUNDLE / "model.onnx", first)
     assert "version 1 of resnet.v2 " in nodes.run("deploy", first.parent).stdout
 
+    for name in ["config.json", "model.safetensors"]:
+        (first / name).touch()
+    assert "has weights beside its export" in refusal(first.parent)
+
     (second := first.with_name("2")).mkdir()
     (second / "model.plan").touch()
     assert "2` holds neither a bundle nor a file `model.onnx`" in refusal(first.parent)

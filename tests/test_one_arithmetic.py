@@ -121,7 +121,7 @@ def test_a_server_that_cannot_fetch_new_answers_gives_up_the_old_scores(nodes, i
     on(nodes, processors.SSE)
     nodes.run("deploy", steep_in_the_dark(nodes.folder / "fashion.onnx"))
     frontend, dark = nodes.frontend(), images // 32
-    start(nodes, "sound", TAILCUT_CACHE=str(nodes.folder / "other")).process.terminate()
+    stop(start(nodes, "sound", TAILCUT_CACHE=str(nodes.folder / "other")))
     # It sees the store, with the bundles as they are now.
     shutil.copytree(nodes.folder / "store/bundles", (view := nodes.folder / "view") / "bundles")
     for part in (nodes.folder / "store").iterdir():

@@ -30,6 +30,15 @@ def test_they_outlast_a_wipe_of_etcd_and_the_same_deploy(nodes):
     assert answers(nodes) == before
 
 
+def test_having_none_outlasts_a_wipe_too(nodes):
+    stored(nodes, copy_of(SECOND, nodes.folder / "other", model="other"))
+    order = "deploy", DEMO_BUNDLE, f"--bundle-store={nodes.folder}/bundles"
+    nodes.run(*order, "--no-known-answers")
+    nodes.etcd.lose_data()
+    assert "still has no known answers" in nodes.run(*order).stderr
+    pytest.raises(KeyError, answers, nodes)
+
+
 def test_a_slower_deploy_of_the_same_version_keeps_them(nodes):
     stored(nodes, copy_of(SECOND, nodes.folder / "other", model="other"))
     slow = nodes.start("deploy", DEMO_BUNDLE).process

@@ -838,3 +838,85 @@ Each entry says how a bug showed, what caused it and how it was mended. [The jou
 - [6413](6413-a-move-left-the-precedent-behind.md) A move left the precedent's second copy behind
 - [6414](6414-a-trial-erased-the-live-signpost.md) A trial erased the live fleet's signpost
 - [6212](6212-workers-repeated-a-slow-query.md) Workers repeated a slow query, and served nothing
+- [7001](7001-a-flood-shut-out-a-small-tenant.md) A flood shut out a small tenant
+- [7002](7002-a-pause-looked-like-an-empty-fleet.md) A pause looked like an empty fleet
+- [7003](7003-two-quick-queries-stopped-a-slow-job.md) Two quick queries stopped a slow job
+- [7004](7004-one-crash-left-an-input-one-server.md) One crash left an input one server
+- [7005](7005-a-cell-had-too-few-racks.md) A cell had too few racks
+- [7006](7006-a-decoders-panic-would-end-a-frontend.md) A decoder's panic would end a frontend
+- [7008](7008-status-blamed-stalls-for-a-load.md) `status` blamed stalls for a load
+- [7100](7100-two-fixes-weakened-the-four-seconds.md) Two fixes weakened the bound of four seconds
+- [7101](7101-a-passing-fault-in-a-load-was-a-verdict.md) A passing fault in a load was taken for a verdict
+- [7102](7102-a-model-that-fitted-could-not-load-again.md) A model that had fitted could not be loaded again
+- [7103](7103-one-answered-query-took-a-server-out.md) One answered query took its server out of service for good
+- [7104](7104-a-hung-fetch-of-answers-kept-the-old-scores.md) A server whose fetch of new known answers hung kept the old scores
+- [7105](7105-loads-needed-stores-that-they-could-do-without.md) Loads needed a store that they could do without
+- [7106](7106-zombies-and-bundles-gathered.md) Zombies and bundles gathered
+- [7107](7107-a-job-waited-for-a-frozen-workers-turn.md) A job waited for a frozen worker's turn at memory
+- [7108](7108-a-rolling-update-outran-a-slow-fetch.md) A rolling update outran a slow fetch
+- [7109](7109-a-model-took-a-neighbours-weights.md) A model could take in a neighbour's weights
+- [7110](7110-paused-backends-refused-what-cpus-could-answer.md) Paused backends had queries refused that the CPUs could answer
+- [7112](7112-lost-answers-lost-the-processor.md) Lost known answers took `--compute-as` with them
+- [7113](7113-up-waited-in-silence.md) `up` waited in silence for servers that refused a version
+- [7114](7114-an-overtaken-load-replaced-the-new-copy.md) An overtaken load replaced the new copy, and a reload needed the cache
+- [7201](7201-a-canary-was-promoted-for-want-of-a-verdict.md) A canary was promoted for want of a verdict
+- [7211](7211-a-secured-rollout-stopped-with-its-machine.md) A secured rollout stopped with its command's machine, or with a new token
+- [7212](7212-a-replaced-admin-token-came-back.md) A replaced admin token came back with an old etcd
+- [7220](7220-a-copied-ledger-refilled-etcd.md) A ledger that was copied with the bundles refilled etcd
+- [7221](7221-the-orders-moved-to-an-empty-mount-point.md) The orders moved to an empty mount point
+- [7222](7222-a-trial-from-before-a-move-took-the-live-orders.md) A trial of a backup from before a move took the live orders
+- [7223](7223-deploy-replaced-answers-that-it-had-not-seen.md) `deploy` replaced known answers that it had not seen
+- [7224](7224-an-outage-passed-for-lost-answers.md) An outage passed for lost known answers
+- [7225](7225-a-disputed-machine-answered-alone.md) A disputed machine answered alone
+- [7226](7226-an-old-disk-hid-running-servers.md) An old disk of etcd hid running servers
+- [7227](7227-restarted-nodes-waited-for-the-bundle-store.md) Restarted nodes waited for the bundle store
+- [7228](7228-a-copy-of-etcds-disk-gave-the-live-fleet-orders.md) A copy of etcd's disk gave the live fleet orders
+- [7229](7229-running-nodes-followed-the-disk-from-before-a-restore.md) Running nodes followed the disk from before a restore
+- [7230](7230-a-folders-restore-left-a-later-model-serving.md) A folder's restore left a later model serving
+- [7231](7231-an-undeploy-on-a-blank-etcd-was-confirmed.md) An `undeploy` on a blank etcd was confirmed
+- [7232](7232-a-move-left-the-old-ledger-valid.md) A move left the old ledger valid, with no word
+- [7233](7233-a-damaged-list-of-fences-kept-new-frontends-out.md) A damaged list of fences kept new frontends out
+- [7234](7234-a-tie-of-large-machines-never-ended.md) A tie of large machines never ended
+- [7235](7235-a-lone-machine-outvoted-its-absent-rival.md) A lone machine outvoted its absent rival
+- [7236](7236-sync-could-not-follow-a-finished-move.md) `sync` could not follow a finished move
+- [7237](7237-a-restore-from-before-a-move-lifted-a-fence.md) A restore from before a move lifted a fence
+- [7302](7302-slow-uploads-shut-out-another-tenant.md) One tenant's slow uploads had another's photos refused
+- [7303](7303-two-large-answers-shut-a-proxy.md) Two large answers shut a proxy to all
+- [7304](7304-albums-escaped-a-batchs-guards.md) Albums escaped the guards that batches have
+- [7305](7305-a-trial-missed-albums-and-early-refusals.md) A trial saw only albums' first photos, and no refusal before dispatch
+- [7306](7306-decoders-passed-the-charts-memory.md) Decoders took a frontend past the chart's memory
+- [7307](7307-a-frontend-panicked-for-want-of-a-thread.md) A frontend panicked for want of a thread
+- [7308](7308-a-tls-client-was-hung-up-on.md) A TLS client beyond `--max-connections` was hung up on
+- [7309](7309-one-bad-file-failed-a-partial-batch.md) `allow_partial` did not spare a batch with one file that is no photo
+- [7310](7310-malformed-requests-that-were-not-told-so.md) Malformed requests that were not told so
+- [7311](7311-a-flood-closed-a-small-connection.md) A flood could close a small connection that was owed a response
+- [7312](7312-two-embeddings-could-not-be-listed.md) A model with two embeddings could not be listed beside a classifier
+- [7401](7401-a-webps-process-saw-the-next-photos.md) A WebP's process saw the next photos
+- [7402](7402-the-python-client-lost-a-whole-album.md) The Python client lost a whole album for one late photo
+- [7403](7403-a-backfill-held-up-live-queries-in-the-network.md) A backfill held up live queries in the network
+- [7404](7404-alerts-fired-on-sound-fleets.md) Alerts fired on sound fleets
+- [7405](7405-demand-read-low-on-a-full-fleet.md) Demand read low on a full fleet
+- [7406](7406-the-tap-failed-a-first-call-and-dropped-trailers.md) The tap failed a first call, and dropped trailers
+- [7407](7407-the-chart-cut-a-fleet-to-one-pod.md) The chart cut a fleet to one pod
+- [7408](7408-an-album-of-pil-images-was-too-large.md) An album of PIL images was too large
+- [7409](7409-sound-photos-were-refused.md) Sound photos were refused
+- [7410](7410-a-table-gave-clip-a-heading-for-a-label.md) A table gave CLIP a heading for a label
+- [7411](7411-a-numbered-folder-served-an-old-export.md) A numbered folder served an old export
+- [7412](7412-tag-forgot-a-move.md) `tag` forgot a move
+- [7413](7413-hints-that-did-not-help.md) Hints that did not help
+- [7415](7415-one-unreadable-image-lost-its-album.md) One unreadable image lost its album
+- [7416](7416-an-upright-jpeg-was-refused-for-its-exif.md) An upright JPEG was refused for its EXIF
+- [7500](7500-orders-failed-on-other-kinds-of-s3.md) Orders failed on other kinds of S3, and with a thousand versions
+- [7501](7501-refusals-were-late-by-choice.md) Refusals were late by choice
+- [7502](7502-old-scores-came-back.md) A version's old scores came back, in three ways
+- [7503](7503-deploying-again-recorded-answers-unasked.md) Deploying a version again gave it known answers, and other scores
+- [7505](7505-what-the-whole-suite-and-a-last-test-found.md) What the whole suite and two more tests of the fixes found
+- [7601](7601-deploy-tried-again-for-ever.md) `deploy` tried again for ever
+- [7602](7602-a-token-that-was-chosen-again-passed-for-an-old-disk.md) A token that was chosen again passed for an old disk
+- [7603](7603-a-copy-of-etcds-disk-took-the-live-fleets-alias.md) A copy of etcd's disk took the live fleet's alias
+- [7604](7604-a-backups-note-of-a-term-counted-again.md) A backup's note of a term counted again
+- [7650](7650-a-proxy-threw-away-answers-for-want-of-room.md) A proxy threw away answers for want of room
+- [7651](7651-hung-look-ups-kept-a-sound-server-out.md) Hung look-ups kept a frontend from a sound server
+- [7652](7652-large-uploads-took-the-small-bodies-quarter.md) Large uploads took the quarter that is kept for small bodies
+- [7653](7653-a-slow-model-held-up-an-albums-other-model.md) In an album, a slow model had a quick one's photos refused
+- [7654](7654-a-bad-file-made-an-album-a-miss.md) One bad file made an album a miss for both versions

@@ -123,6 +123,20 @@ fn a_small_tenant_beside_a_flood_is_answered_and_the_servers_stay_busy() {
 }
 
 #[test]
+fn the_bounds_hold_in_a_single_run_too() {
+    for (small_ms, flood) in
+        [(60, tenant(1.33, 60)), (60, tenant(5.0, 2000)), (2000, tenant(5.0, 60))]
+    {
+        let missed = play(&[tenant(SMALL, small_ms), flood], Policy::Resend, 1).streams["0"].missed;
+        assert!(missed <= 0.001, "beside {flood:?}: missed {missed}");
+    }
+    for tenants in [&[tenant(0.075, 60); 10][..], &[tenant(0.7, 60), tenant(0.25, 10_000)]] {
+        let missed = play(tenants, Policy::Resend, 1).missed;
+        assert!(missed < 0.002, "{} tenants: missed {missed}", tenants.len());
+    }
+}
+
+#[test]
 fn a_floods_priority_does_not_shut_a_small_tenant_out() {
     let (low, background) = (Priority::of_triton(9), Priority::BACKGROUND);
     assert_spared(

@@ -283,8 +283,11 @@ impl Deployment<'_> {
             let entry = stored.as_ref().and_then(|it| it.versions.get(version_name));
             let own = uploaded.as_ref().and_then(|it| it.1.answers.as_ref());
             let theirs = entry.and_then(|it| it.answers.as_ref()).filter(|it| Some(*it) != own);
-            let is_unseen =
-                |found: &Found| theirs.is_some_and(|it| Some(it) != found.seen.as_ref());
+            let has_none = entry.is_some_and(|it| it.answers.is_none());
+            let is_unseen = |found: &Found| {
+                has_none && found.stored.is_none()
+                    || theirs.is_some_and(|it| Some(it) != found.seen.as_ref())
+            };
             ensure!(bundle.answers().is_none() || !self.found.is_some_and(is_unseen), Overtaken);
             // Another command may have moved the version or renewed its answers during the upload.
             let still_fits = |(as_read, _): &&(Option<Version>, Version)| {

@@ -73,6 +73,15 @@ pub fn find(path: &Path, labels: &Labels) -> Result<Option<Source>> {
         Err(_) if has_config => None,
         file => file?,
     };
+    if let Some(inside) = file.as_deref().filter(|_| !is_file).and_then(Path::parent) {
+        let has = |file: &&str| inside.join(file).exists();
+        ensure!(
+            !(has(&"config.json") && WEIGHTS.iter().any(has)),
+            "`{}` has weights beside its export, which may be older than they are\n\
+             hint: pass that folder to serve the weights, or the ONNX file to serve the export",
+            inside.display()
+        );
+    }
     let folder = std::path::absolute(path)?;
     let source = match (file, export_inside) {
         (Some(file), _) => match triton::names(&file) {

@@ -15,6 +15,8 @@ use crate::{Code, Role, Time};
 const MOST_TRIES: usize = 10;
 /// This many of a task's last tries are kept for a query that has nothing else running, and may go to a smaller job.
 const TRIES_KEPT: usize = 2;
+/// A patient query displaces no other tenant's while it has longer than this left.
+const PRESSED_WITHIN: Duration = Duration::from_secs(1);
 /// In lasting overload another query is always waiting, so one is shed that would spend more than this
 /// share of its slack before it starts. The jobs that do run are then seldom late or rejected.
 const SHED_AFTER: f32 = 0.66;
@@ -250,10 +252,11 @@ impl<C: Code, T> Tasks<C, T> {
         apart_from.extend(self.places_of_copies(id));
         // Deferred queries would only stop each other, so they claim no more than background work's.
         let claims_little = task.is_deferred() && !task.had_trouble();
-        // One with time to spare spends half of it before it keeps a larger tenant's queries waiting.
+        // One with time to spare spends half of it or more before it keeps a larger tenant's queries waiting.
         let is_pressed = !schedule.is_patient(schedule.began)
             || !schedule.timing.measured
             || now >= schedule.began + schedule.safe_wait()
+                && now + PRESSED_WITHIN >= schedule.expires
             || self.overload.is_surge(now);
         let anywhere = Needs {
             bundle,

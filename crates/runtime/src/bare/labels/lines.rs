@@ -11,8 +11,17 @@ const SIGNS: [&str; 11] = ["->", "=>", ":", ",", ";", "\t", "=", "|", ". ", ") "
 const QUOTES: [char; 2] = ['"', '\''];
 
 /// Beside the words that head a table's names, these begin or end a list in a spreadsheet.
-const AROUND_A_LIST: &[&str] =
-    &["category", "categories", "keyword", "keywords", "total", "grandtotal", "sum", "count"];
+const AROUND_A_LIST: &[&str] = &[
+    "category",
+    "categories",
+    "keyword",
+    "keywords",
+    "total",
+    "totals",
+    "grandtotal",
+    "sum",
+    "count",
+];
 
 const NAMES_FOR_A_NAMESAKE: usize = 12;
 
@@ -163,8 +172,13 @@ pub fn ensure_only_names(names: &[String]) -> Result<()> {
 
 /// For a column whose heading is known.
 pub fn ensure_no_total(names: &[String]) -> Result<()> {
-    match names.last().filter(|it| table::is_one_of(it, AROUND_A_LIST)) {
-        Some(last) => bail!("{last:?} could be a label or a total; delete a total's row"),
+    match names
+        .first()
+        .into_iter()
+        .chain(names.last())
+        .find(|it| table::is_one_of(it, AROUND_A_LIST))
+    {
+        Some(name) => bail!("{name:?} could be a label or a total; delete a total's row"),
         None => Ok(()),
     }
 }

@@ -144,6 +144,7 @@ mod tests {
         assert_eq!(read("a.txt", "Animals\ncat\ndog", None), None);
         assert_eq!(read("a.csv", "name,photos\ncat,40\ndog,90\nTotal,130", None), None);
         assert_eq!(read("a.csv", "name,photos\ncat,40\ndog,90\nTotal,130", Some("name")), None);
+        assert_eq!(read("a.csv", "name,photos\nTotals,130\ncat,40\ndog,90", Some("name")), None);
         assert_eq!(read("a.csv", "id,name\n1,cat\n2,dog", Some("2")), both);
         for (text, column) in [
             ("german,english,\nKatze,cat,\nHund,dog,", "2"),
