@@ -6,7 +6,7 @@
 |---|---|---|
 | A PNG with zeros in the keyword of the text that turns it was answered on its side | A stale checksum was allowed unless the keyword looked like a harmful one. | It is allowed only for the standard's own keywords and ImageMagick's dates. `test_no_run_of_zeros_hides_the_keyword_of_the_text_that_turns_a_png` |
 | A JPEG with a cut EXIF table was not turned as its XMP says | A cut table was taken if it asked for no turn. | It is refused if either asks for one. `test_an_odd_exif_is_no_fault_if_it_has_one_meaning` |
-| Jitter of 10 ms had half of a backfill refused behind a proxy | [7403](7403-a-backfill-held-up-live-queries-in-the-network.md)'s pace took any trip of 5 ms over the quickest for a queue. | It allows for the spread of twelve trips with the least window, which delays a link's first patient bytes by six round trips. `jitter_is_not_taken_for_a_queue` |
+| Jitter of 10 ms had half of a backfill refused behind a proxy | [7403](7403-a-backfill-held-up-live-queries-in-the-network.md)'s pace took any trip of 5 ms over the quickest for a queue. | It allows for the spread of twelve trips with the least window, which delays a link's first patient bytes by six round trips. With trips of 40 ms, the first photos of 1 MB then took up to 1 s, and the median 59 ms. `jitter_is_not_taken_for_a_queue` |
 | After a wipe, `deploy` gave a version without answers some, and other scores | [7503](7503-deploying-again-recorded-answers-unasked.md) went by the blank etcd. | It looks again if it meets an entry that it had not seen. `test_having_none_outlasts_a_wipe_too` |
 | `deploy runs` served an old export in `runs/20270110` | Weights were looked for only in the path given. | It is refused. `test_a_numbered_folder_is_not_taken_for_something_else` |
 | A total became one of CLIP's labels | Only the last row was looked at, and not for `Totals`. | The first is too. **A repeated heading still becomes a label.** |
